@@ -25,7 +25,8 @@ func newKeyperMinimumCommand() *cobra.Command {
 	lift := &cobra.Command{
 		Use: "lift", Short: "Let a network that has lost its keypers answer without them", Args: cobra.NoArgs,
 		Long: "Run it at every registry node. Gateways then start, and give receipts, with any number of keypers.\n" +
-			"Until the minimum is restored, a restore of both the registry and the gateways can lose bids without a mark.",
+			"Until the minimum is restored, a restore of both the registry and the gateways can lose bids without a mark.\n" +
+			"It lasts until the node restarts. The setting registry.start_without_keypers lasts for good.",
 	}
 	restore := &cobra.Command{Use: "restore", Short: "Undo a lift at one registry node", Args: cobra.NoArgs}
 	return newGroup("keyper-minimum", "Lift or restore the number of keypers that must confirm an answer",

@@ -12,8 +12,8 @@
 //   - A read needs t answers, and waits CallTimeout for the rest. It shares a keyper with each confirmed write, and
 //     one copy decides, because no keyper can forge it. W holders therefore tolerate W − 22 wiped or lying keypers.
 //   - The key of a removed member may be stolen, so its entry needs 22 copies until a member has merged it.
-//   - Writes go to the serving committee. Reads also go to its predecessors, until those are retired, and
-//     a keyper votes for that only once it has copied their entries (refill.go).
+//   - Writes go to the serving committee. Reads also go to its predecessors until it has copied their entries,
+//     and no keyper votes for their retirement before it has (refill.go).
 //
 // A keyper of wire level 4 has no registers. While it is connected it counts as a holder and as an empty answer, which
 // makes it one of the faulty keypers. So the rule takes effect as the keypers are upgraded, without a switch that a restore could undo.

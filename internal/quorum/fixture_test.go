@@ -89,8 +89,8 @@ func (n *testNetwork) restartKeypers(keypers []*testKeyper, changeDisk func(*fau
 		opened, damage, err := openStorage(keyper.directory)
 		require.NoError(n.t, err)
 		require.Empty(n.t, damage)
-		store := &Store{client: n.newClient(keyper.key), storage: opened, budget: NewWriteBudget(), log: slog.New(slog.DiscardHandler)}
-		keyper.store, keyper.stop = store, n.startTasks(opened.run, store.runRefill, func(ctx context.Context) error { return store.runHandovers(ctx, nil) })
+		store := newStore(n.newClient(keyper.key), opened, slog.New(slog.DiscardHandler))
+		keyper.store, keyper.stop = store, n.startTasks(opened.run, func(ctx context.Context) error { return store.runRefills(ctx, nil) })
 	}
 	n.connectKeypers(keypers)
 }

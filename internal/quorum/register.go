@@ -58,11 +58,14 @@ type Register[T proto.Message] struct {
 	// hasNewSession is set if mergedVersions has a session that signed lacks.
 	hasNewSession bool
 	signed        *entry
+	// fetchTokens has the token in each keyper's last answer, and fetchCount counts their changes.
+	fetchTokens map[network.Identity]uint64
+	fetchCount  uint64
 }
 
 // NewRegister performs no I/O.
 func NewRegister[T proto.Message](client *Client, config Config[T]) *Register[T] {
-	return &Register[T]{client: client, config: config, session: rand.Uint64()}
+	return &Register[T]{client: client, config: config, session: rand.Uint64(), fetchTokens: map[network.Identity]uint64{}}
 }
 
 // Get returns the merger of all that this process has written or read, whether or not it is confirmed.
@@ -74,6 +77,23 @@ func (r *Register[T]) Get() T {
 
 // GetSpacing returns the time between two writes that the keypers asked for in the last one.
 func (r *Register[T]) GetSpacing() time.Duration { return time.Duration(r.spacing.Load()) }
+
+// CountPossibleFetches returns a number that a write raises if a holder may have answered a Fetch since its previous write.
+// If it is the same after a write as at some earlier time, every Fetch that began after that time returns the written value.
+func (r *Register[T]) CountPossibleFetches() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.fetchCount
+}
+
+func (r *Register[T]) recordFetchToken(keyper network.Identity, token uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.fetchTokens[keyper] != token {
+		r.fetchTokens[keyper] = token
+		r.fetchCount++
+	}
+}
 
 // Write merges value into the register. It returns Get, which then includes the values that the holders had.
 func (r *Register[T]) Write(ctx context.Context, value T, durability Durability) (T, error) {
@@ -181,6 +201,7 @@ func (r *Register[T]) writeValue(ctx context.Context, value T, durability Durabi
 		} else if err != nil {
 			return err
 		}
+		r.recordFetchToken(keyper, answer.GetFetchToken())
 		switch received <- answer; {
 		case answer.GetIsFull():
 			return fmt.Errorf("its register %q is full", r.config.Name)
@@ -217,23 +238,11 @@ func selectSpacing(committee *network.Roster, answers []*peerpb.QuorumResponse) 
 
 // fetchValues stores fence, unless it is nil, at the serving committee.
 func (r *Register[T]) fetchValues(ctx context.Context, fence *entry) error {
-	serving, err := r.client.GetServingCommittee()
-	var committees []*network.Roster
-	if err == nil {
-		committees, err = r.client.topology.ListPredecessors(serving)
-	}
+	serving, predecessors, err := r.client.listCommittees()
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNoQuorum, err)
+		return err
 	}
-	for _, committee := range append(committees, serving) {
-		request := &peerpb.QuorumRequest{Query: r.newQuery()}
-		if committee == serving && fence != nil {
-			request.Entry, request.AwaitsSync = fence, true
-		}
-		entries, err := r.client.fetchEntries(ctx, committee, serving, request)
-		if r.mergeEntries(entries); err != nil {
-			return fmt.Errorf("read the keypers of roster version %d: %w", committee.Version, err)
-		}
-	}
-	return nil
+	entries, err := r.client.fetchEntries(ctx, serving, predecessors, &peerpb.QuorumRequest{Entry: fence, AwaitsSync: fence != nil, Query: r.newQuery()})
+	r.mergeEntries(entries)
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -201,10 +202,10 @@ func TestPredecessorIsReadUntilItsSuccessorHoldsEveryEntry(t *testing.T) {
 		for _, successor := range successors {
 			require.NoError(n.t, successor.store.CheckHandover(predecessor))
 		}
-		n.mutex.Lock()
-		n.committees = n.committees[1:]
-		n.mutex.Unlock()
 		n.requireBits(1)
+		n.restartKeypers(successors[:1], wipeDisk)
+		n.waitForRefills()
+		require.NoError(n.t, successors[0].store.CheckHandover(predecessor))
 	})
 }
 
@@ -218,5 +219,36 @@ func TestKeypersWithoutRegistersCountOnlyWhileTheyAreConnected(t *testing.T) {
 		n.requireBits(1)
 		n.disconnectKeypers(n.keypers[1:])
 		require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), nil, Written), ErrNoQuorum)
+	})
+}
+
+func TestWriterLearnsThatAFetchMayHaveMissedItsValue(t *testing.T) {
+	runNetwork(t, 4, 3, func(n *testNetwork) {
+		writer := n.newMember()
+		n.disconnectKeypers(n.keypers[:1])
+		writeAndCompare := func() (isRaised bool) {
+			previousCount := writer.CountPossibleFetches()
+			n.writeBits(writer, 1, Written)
+			return writer.CountPossibleFetches() > previousCount
+		}
+		require.True(n.t, writeAndCompare())
+		require.False(n.t, writeAndCompare())
+		n.requireBits(1)
+		require.True(n.t, writeAndCompare())
+		require.False(n.t, writeAndCompare())
+		n.restartKeypers(n.keypers[1:2], killProcess)
+		require.True(n.t, writeAndCompare())
+	})
+}
+
+func TestWrittenValueSurvivesAnImmediatePowerLoss(t *testing.T) {
+	runNetwork(t, 1, 1, func(n *testNetwork) {
+		n.writeBits(n.newMember(), 1, Written)
+		n.restartKeypers(n.keypers, losePower)
+		actual, err := n.newMember().Fetch(n.t.Context())
+		require.NoError(n.t, err)
+		knownbug.ExpectFailure(n.t, "the keypers forget a confirmed position if they lose power before their next sync", func(t require.TestingT) {
+			require.EqualValues(t, 1, actual.GetValue())
+		})
 	})
 }

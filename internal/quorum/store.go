@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,10 +19,11 @@ import (
 
 // Store is a keyper's side of all registers.
 type Store struct {
-	client  *Client
-	storage *storage
-	budget  *WriteBudget
-	log     *slog.Logger
+	client     *Client
+	storage    *storage
+	budget     *WriteBudget
+	log        *slog.Logger
+	fetchToken atomic.Uint64
 }
 
 // OpenStore loads the registers and serves them on runtime's mesh. It may be called only during setup.
@@ -30,13 +33,18 @@ func OpenStore(runtime *node.Runtime, follower *registrysync.Follower) (*Store, 
 		return nil, fmt.Errorf("open the registers: %w", err)
 	}
 	runtime.LogDamage("the registers are damaged; refilling them from peers", damage...)
-	s := &Store{client: NewClient(runtime, follower), storage: opened, budget: NewWriteBudget(), log: runtime.Log}
+	s := newStore(NewClient(runtime, follower), opened, runtime.Log)
 	runtime.Mesh.HandleCall(transport.KindRegister, s.serveCall)
 	runtime.Go("register writes", opened.run)
-	runtime.Go("register refill", s.runRefill)
 	changes := follower.Subscribe()
-	runtime.Go("register handovers", func(ctx context.Context) error { return s.runHandovers(ctx, changes) })
+	runtime.Go("register refills", func(ctx context.Context) error { return s.runRefills(ctx, changes) })
 	return s, nil
+}
+
+func newStore(client *Client, opened *storage, log *slog.Logger) *Store {
+	s := &Store{client: client, storage: opened, budget: NewWriteBudget(), log: log}
+	s.fetchToken.Store(rand.Uint64())
+	return s
 }
 
 // GetAttachment is a roundlog.AttachmentSource, with which the fsync of a release covers the registers too.
@@ -78,7 +86,12 @@ func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload 
 	if err := s.checkRequest(caller, request); err != nil {
 		return nil, err
 	}
-	response, query := &peerpb.QuorumResponse{IsUnreadable: s.storage.log.HasUnreadableFile()}, request.GetQuery()
+	// These two precede the query, because they vouch for its result.
+	response := &peerpb.QuorumResponse{IsUnreadable: s.storage.log.HasUnreadableFile(), HandoverVersion: s.getHandoverVersion()}
+	query := request.GetQuery()
+	if query.GetName() != "" && request.GetEntry() == nil {
+		s.fetchToken.Add(1)
+	}
 	var changeNumber uint64
 	durability := Written
 	if request.GetAwaitsSync() {
@@ -90,7 +103,8 @@ func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload 
 			response.IsFull, query = true, &peerpb.QuorumQuery{Group: e.GetGroup(), Name: e.GetName(), KnownVersions: listVersions(e)}
 		}
 	}
-	// The versions follow the write and the query. So a handover that misses the entry precedes them, and they show the takeover.
+	// These follow the write. So a fetch or a handover that has missed the entry precedes them, and they show it.
+	response.FetchToken = s.fetchToken.Load()
 	response.Entries, response.RosterVersion = s.storage.findEntries(query), s.client.topology.GetRosterVersion()
 	if serving, err := s.client.GetServingCommittee(); err == nil {
 		response.CommitteeVersion = serving.Version

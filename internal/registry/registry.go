@@ -107,9 +107,7 @@ func Setup(runtime *node.Runtime) error {
 		return nil
 	})
 	s.keypers = quorum.NewClient(runtime, source)
-	if err := registerMinimumService(runtime, s.keypers); err != nil {
-		return err
-	}
+	registerMinimumService(runtime, s.keypers)
 	horizon.Register(runtime, source, s.group)
 	runtime.Go("replication", s.group.Run)
 	replicaadmin.Register(runtime, source, s.group)

@@ -41,9 +41,14 @@ func (c *Client) confirmDecision(ctx context.Context, needsKeypers bool, decide 
 		if needsConfirmation, err := decide(); err != nil || !needsConfirmation {
 			return err
 		}
+		fetchCount := c.positions.record.CountPossibleFetches()
 		stored, err := c.storeCommitted(ctx)
 		if err == nil && needsKeypers {
 			err = c.waitForKeypers(ctx, stored.keyperCall)
+		}
+		// The registry may have been restored since its answer, and may have read the keypers before they had the entry.
+		if err == nil && c.positions.record.CountPossibleFetches() != fetchCount {
+			_, err = c.storeCommitted(ctx)
 		}
 		if err != nil {
 			return err

@@ -111,13 +111,14 @@ func (c *Client) runKeyperReports(ctx context.Context) error {
 // waitForKeypers returns once call, or a repetition of it, has confirmed the record. Its error names the last failure.
 func (c *Client) waitForKeypers(ctx context.Context, call *keyperCall) error {
 	var cause error
-	for ; ; call = c.keyperPacer.requestCall() {
+	for deadline := time.Now().Add(quorum.CallTimeout); ; call = c.keyperPacer.requestCall() {
 		if err := call.wait(ctx); err == nil {
 			return nil
 		} else if cause == nil || ctx.Err() == nil {
 			cause = err
 		}
-		if !wakeup.Sleep(ctx, catchUpRetryDelay) {
+		// The deadline outlasts a keyper's restart, and lets the caller hear the cause before its own timeout.
+		if time.Now().After(deadline) && c.CheckKeypers() != nil || !wakeup.Sleep(ctx, catchUpRetryDelay) {
 			return fmt.Errorf("confirm the bid log's position at the keypers: %w", cause)
 		}
 	}

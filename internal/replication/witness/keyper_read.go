@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,7 +15,12 @@ import (
 
 func (s *Server) runKeyperRead(ctx context.Context) error {
 	unsigned := newUnsignedReader(s.runtime, s.follower)
-	for !s.isVouchedFor() && !s.mergeKeyperRecords(ctx, unsigned) && !s.keypers.IsLifted() {
+	for !s.isVouchedFor() {
+		err := s.mergeKeyperRecords(ctx, unsigned)
+		if err == nil || s.keypers.IsLifted() {
+			break
+		}
+		s.keyperReadFailure.Store(err.Error())
 		if !wakeup.Sleep(ctx, catchUpRetryDelay) {
 			return nil
 		}
@@ -23,12 +29,12 @@ func (s *Server) runKeyperRead(ctx context.Context) error {
 	return nil
 }
 
-// mergeKeyperRecords reports whether this node now has every record that the keypers have confirmed.
-func (s *Server) mergeKeyperRecords(ctx context.Context, unsigned *unsignedReader) bool {
+// mergeKeyperRecords returns nil once this node has every record that the keypers have confirmed.
+func (s *Server) mergeKeyperRecords(ctx context.Context, unsigned *unsignedReader) error {
 	chain := s.follower.GetChain()
 	committee, err := s.keypers.GetServingCommittee()
 	if err != nil {
-		return false
+		return err
 	}
 	var reads errgroup.Group
 	reads.SetLimit(maxConfirmationCount)
@@ -47,8 +53,10 @@ func (s *Server) mergeKeyperRecords(ctx context.Context, unsigned *unsignedReade
 			return err
 		})
 	}
-	// A restored node may have learned of further markets meanwhile.
-	return reads.Wait() == nil && s.follower.GetChain().GetLatestRoster().Version == chain.GetLatestRoster().Version
+	if err := reads.Wait(); err != nil || s.follower.GetChain().GetLatestRoster().Version == chain.GetLatestRoster().Version {
+		return err
+	}
+	return errors.New("a newer roster may have further markets")
 }
 
 // isVouchedFor reports whether this node has the records of a peer in every majority, and those peers had

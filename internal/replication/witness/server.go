@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ type Server struct {
 	vouchingPeers sync.Map
 	// hasReadKeypers is set once table has what the keypers held at this node's start.
 	hasReadKeypers atomic.Bool
+	// keyperReadFailure is the text of the last attempt's error.
+	keyperReadFailure atomic.Value
 
 	// mutex also orders a claim's merger into table with the reservations.
 	mutex sync.Mutex
@@ -56,6 +59,7 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		announced: map[network.Identity]replication.Generation{}, reservations: map[string]marketReservations{},
 		revocations: revocationFiles{directory: runtime.Data},
 	}
+	s.keyperReadFailure.Store("no answer yet")
 	var err error
 	if s.table, err = quorum.OpenReplica(runtime.Data, fileName, mergeTables); err != nil {
 		return nil, err
@@ -69,8 +73,8 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 			status.Problems = append(status.Problems, "the node has not fetched the gateways' generations from enough registry nodes")
 		}
 		if !s.hasReadKeypers.Load() {
-			status.Problems = append(status.Problems, "gateways cannot start until a threshold of the keypers has returned "+
-				`their records; start the keypers or, if they are lost for good, run "tuvalo admin keyper-minimum lift" at each registry node`)
+			status.Problems = append(status.Problems, fmt.Sprintf("gateways cannot start until a threshold of the keypers has returned their records (%s); "+
+				`start the keypers or, if they are lost for good, run "tuvalo admin keyper-minimum lift" at each registry node`, s.keyperReadFailure.Load()))
 		}
 	})
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -47,7 +48,12 @@ type registryHistory struct {
 // Only a lifted minimum allows such a bid.
 func checkReservationWithoutKeypers(t *testing.T, history registryHistory) {
 	ctx := devnettest.NewContext(t)
-	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, EpochDuration: time.Hour})
+	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{
+		KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, EpochDuration: time.Hour,
+		Configure: func(_ string, role network.Role, config *node.Config) {
+			config.Registry.StartWithoutKeypers = role == network.RoleRegistry
+		},
+	})
 	cluster.StartNodes()
 	connection, exchange := devnettest.Connect(t, cluster.Cluster)
 	require.NoError(t, exchange.EnrollTraders(ctx, client.Trader{Identity: getIdentity(cluster.TraderKey)}))
@@ -65,7 +71,6 @@ func checkReservationWithoutKeypers(t *testing.T, history registryHistory) {
 		return round
 	}
 	storeBid(100)
-	devnettest.SetKeyperMinimum(t, cluster.Cluster, "lift")
 
 	registry, backup := cluster.GetNodes(network.RoleRegistry)[0], filepath.Join(t.TempDir(), "registry")
 	olderBackup := filepath.Join(t.TempDir(), "registry")

@@ -115,6 +115,9 @@ func TestGatewayStartsWithoutKeypersAfterARollingRestartOfTheRegistry(t *testing
 			r.restartNodes(registries[index:index+1], keepDisk)
 			wait.Until(r, func() error { return r.checkReady(registries) })
 		}
+		if len(failing) == len(r.GetNodes(network.RoleKeyper)) {
+			devnettest.SetKeyperMinimum(r.T, r.Cluster, "lift") // The restarts have restored it.
+		}
 		r.restartNodes(r.gateways, keepDisk)
 		r.submitBids()
 	})
@@ -146,7 +149,7 @@ func TestBidIsRefusedWithoutTheKeyperMinimumUnlessThatIsLifted(t *testing.T) {
 	requireFailure("true")
 	devnettest.SetKeyperMinimum(t, r.Cluster, "lift")
 	require.NoError(t, submitBid())
-	r.restartNodes(r.GetNodes(network.RoleRegistry, network.RoleGateway), keepDisk)
+	r.restartNodes(r.gateways, keepDisk)
 	wait.Until(t, submitBid)
 	devnettest.SetKeyperMinimum(t, r.Cluster, "restore")
 	requireFailure("true")

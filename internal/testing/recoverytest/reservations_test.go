@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -97,7 +96,6 @@ func TestRecoveryMarksARoundThatWasReservedDuringAnOutageOfKeypers(t *testing.T)
 		}
 		r.restartNodes(append(r.GetNodes(network.RoleGateway, network.RoleRegistry), failing...), keepDisk)
 		wait.Until(r, func() error { return r.checkReady(r.GetNodes(network.RoleRegistry)) })
-		devnettest.SetKeyperMinimum(r.T, r.Cluster, "restore")
 		r.recoverGroup(r.gateways, false)
 		marked := r.checkInvariants().IncompleteRounds
 		require.True(r, marked.Contains(lost.Round) && !marked.Contains(lost.Round+3000), "the marks are %v", marked)

@@ -305,7 +305,11 @@ type QuorumResponse struct {
 	// The time that a gateway should leave between this call and its next one.
 	SpacingMicroseconds uint64 `protobuf:"varint,5,opt,name=spacing_microseconds,json=spacingMicroseconds,proto3" json:"spacing_microseconds,omitempty"`
 	// The keyper has refused the entry, and `entries` are those that the next one must include.
-	IsFull        bool `protobuf:"varint,6,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	IsFull bool `protobuf:"varint,6,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// The keyper has copied the entries of every committee with a lower roster version.
+	HandoverVersion uint64 `protobuf:"varint,7,opt,name=handover_version,json=handoverVersion,proto3" json:"handover_version,omitempty"`
+	// It changes with each start of the keyper, and with each query that names a register and has no entry.
+	FetchToken    uint64 `protobuf:"fixed64,8,opt,name=fetch_token,json=fetchToken,proto3" json:"fetch_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +386,20 @@ func (x *QuorumResponse) GetIsFull() bool {
 	return false
 }
 
+func (x *QuorumResponse) GetHandoverVersion() uint64 {
+	if x != nil {
+		return x.HandoverVersion
+	}
+	return 0
+}
+
+func (x *QuorumResponse) GetFetchToken() uint64 {
+	if x != nil {
+		return x.FetchToken
+	}
+	return 0
+}
+
 // The entries that a keyper syncs together with a release.
 type QuorumEntries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -452,14 +470,17 @@ const file_tuvalo_peer_v1_quorum_proto_rawDesc = "" +
 	"\vQuorumQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12D\n" +
-	"\x0eknown_versions\x18\x03 \x03(\v2\x1d.tuvalo.peer.v1.QuorumVersionR\rknownVersions\"\x8c\x02\n" +
+	"\x0eknown_versions\x18\x03 \x03(\v2\x1d.tuvalo.peer.v1.QuorumVersionR\rknownVersions\"\xd8\x02\n" +
 	"\x0eQuorumResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.tuvalo.peer.v1.QuorumEntryR\aentries\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12+\n" +
 	"\x11committee_version\x18\x03 \x01(\x04R\x10committeeVersion\x12#\n" +
 	"\ris_unreadable\x18\x04 \x01(\bR\fisUnreadable\x121\n" +
 	"\x14spacing_microseconds\x18\x05 \x01(\x04R\x13spacingMicroseconds\x12\x17\n" +
-	"\ais_full\x18\x06 \x01(\bR\x06isFull\")\n" +
+	"\ais_full\x18\x06 \x01(\bR\x06isFull\x12)\n" +
+	"\x10handover_version\x18\a \x01(\x04R\x0fhandoverVersion\x12\x1f\n" +
+	"\vfetch_token\x18\b \x01(\x06R\n" +
+	"fetchToken\")\n" +
 	"\rQuorumEntries\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentriesB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
