@@ -70,6 +70,9 @@ func (c *checker) checkAnchorStatuses(answers []anchorAnswer) {
 // offered. No process can then vouch that the round has no countersignature, unless the round was decided before.
 func (c *checker) mayStayUndecided(round network.Round) bool {
 	due := c.GetTriggerTime(round)
+	if c.RegistryLostAt != 0 && due <= c.RegistryLostAt.Add(startDelay) {
+		return true // Too few nodes have the records that a denial needs.
+	}
 	closedAt := due.Add(-c.CutoffMargin - c.ClockTolerance)
 	hasRegistryStopped := slices.ContainsFunc(c.Outages, func(outage Outage) bool { return outage.WithoutRegistry && due <= outage.End.Add(startDelay) })
 	return hasRegistryStopped && (slices.ContainsFunc(c.GatewayOutages, func(outage Outage) bool { return closedAt <= outage.Start }) ||

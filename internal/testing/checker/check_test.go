@@ -137,3 +137,24 @@ func TestDeadlineStartsWhenTheOutageEnds(t *testing.T) {
 		t.Fatal(violations)
 	}
 }
+
+func TestLateOpeningTimeNeedsMostSignersAbsent(t *testing.T) {
+	history := createHistory(networktest.New(t, networktest.Options{}))
+	history.KeyperAbsences = map[network.Identity][]Outage{}
+	late := history.Proofs[0].Attestations[1:]
+	for index := range late {
+		late[index].HeldAtMillis += 1100
+	}
+	isReported := func() bool {
+		return slices.ContainsFunc(Check(history), func(violation Violation) bool { return violation.Check == "late_opened_at" })
+	}
+	for absentCount, attestation := range late {
+		if !isReported() {
+			t.Fatalf("%d absent signers of 3 excuse a late time", absentCount)
+		}
+		history.KeyperAbsences[history.Assignments[0].Keypers[attestation.Keyper]] = []Outage{{Start: history.GetTriggerTime(1), End: history.GetTriggerTime(2)}}
+	}
+	if isReported() {
+		t.Fatal("2 absent signers of 3 do not excuse a late time")
+	}
+}

@@ -64,6 +64,10 @@ type History struct {
 	Gateways   []network.Identity
 	// FullDisks lists when full disks left no majority of the gateways that could store a bid.
 	FullDisks []Outage
+	// KeyperAbsences lists when each keyper could not attest, or attested what it has lost since. Only the node simulation knows that.
+	KeyperAbsences map[network.Identity][]Outage
+	// RegistryLostAt is when a registry majority last started without its records, or 0.
+	RegistryLostAt Instant
 	// BidRetention is how long after its trigger time a round must keep its bids. 0 means for the whole run.
 	BidRetention time.Duration
 	// CutoffMargin is the margin that the gateways published.

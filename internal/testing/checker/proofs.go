@@ -89,7 +89,21 @@ func (c *checker) checkOpenedAt(proof *Proof) {
 	isDelayed := slices.ContainsFunc(c.Outages, func(outage Outage) bool {
 		return outage.End > seenAt && outage.Start < openedAt
 	})
-	if late := openedAt.Sub(seenAt); seenAt != 0 && !isDelayed && late > MaxOpenedAtDelay+c.ClockTolerance {
+	if late := openedAt.Sub(seenAt); seenAt != 0 && !isDelayed && late > MaxOpenedAtDelay+c.ClockTolerance && !c.wereSignersAbsent(proof, seenAt) {
 		c.report("late_opened_at", "round %d: opened_at is %s after a client saw the release", round, late)
 	}
+}
+
+// wereSignersAbsent reports whether the late times of absent signers alone make opened_at late, which promise 6 allows.
+func (c *checker) wereSignersAbsent(proof *Proof, seenAt Instant) bool {
+	keypers, deadline := c.findAssignment(proof.Release.Round).Keypers, seenAt.Add(MaxOpenedAtDelay+c.ClockTolerance)
+	absentCount := 0
+	for _, attestation := range proof.Attestations {
+		isLate := Instant(0).Add(time.Duration(attestation.HeldAtMillis)*time.Millisecond) > deadline
+		if isLate && int(attestation.Keyper) < len(keypers) && slices.ContainsFunc(c.KeyperAbsences[keypers[attestation.Keyper]],
+			func(absence Outage) bool { return absence.Start <= deadline && seenAt <= absence.End }) {
+			absentCount++
+		}
+	}
+	return 2*absentCount >= len(proof.Attestations)
 }

@@ -85,13 +85,15 @@ func (s *simulation) replaceDisks(current *step, targets machines, change diskCh
 	for _, member := range targets {
 		descriptions = append(descriptions, member.Name+" "+change(member))
 		member.disk.SetFull(member.hasFullDisk)
-		member.group.recordLoss()
+		if member.group.recordLoss(); member.group == s.cluster.keypers {
+			s.backdateAbsence(member)
+		}
 	}
 	current.duration = max(current.duration, minReplacementDuration)
 	s.holdFault(current, fmt.Sprintf("%s: %s", current.action.name, strings.Join(descriptions, ", ")), nil)
 	for _, member := range targets {
 		if loss := member.group.loss; loss != nil && loss.StartedAt == 0 {
-			loss.StartedAt = checker.Now()
+			loss.StartedAt, member.group.restartedWithoutDataAt = checker.Now(), checker.Now()
 		}
 	}
 	targets.start()

@@ -22,6 +22,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/opener"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simdisk"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simruntime"
@@ -49,6 +50,8 @@ type machine struct {
 	// impairmentCount counts the faults that make a running node unusable.
 	impairmentCount        int
 	hasFullDisk, isRetired bool
+	// absences lists when a keyper could not attest, or attested what it has lost since.
+	absences []checker.Outage
 	// readFaultCount counts the faults that have made blocks unreadable.
 	readFaultCount int
 	// hasLostData is set until a node with an empty, old or damaged disk has caught up. isWiped is that for an empty disk.

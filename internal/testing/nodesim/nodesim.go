@@ -100,7 +100,9 @@ func (s *simulation) completeHistory(history *checker.History) {
 	history.Outages, history.GatewayOutages, history.FullDisks = s.outages.network, s.outages.gateways[gateways.name], s.outages.fullDisks[gateways.name]
 	history.Bids = append(history.Bids, gateways.operatorBids...)
 	history.Recoveries, history.Gateways = gateways.listRecoveries(), nil
+	history.RegistryLostAt, history.KeyperAbsences = s.cluster.registry.restartedWithoutDataAt, map[network.Identity][]checker.Outage{}
 	for _, member := range s.cluster.machines {
+		history.KeyperAbsences[member.Identity] = member.absences
 		if member.group == gateways {
 			history.Gateways = append(history.Gateways, member.Identity)
 		}

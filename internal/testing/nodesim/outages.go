@@ -1,6 +1,7 @@
 package nodesim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
@@ -29,6 +30,9 @@ func (s *simulation) updateOutages() {
 	log.network = update("outage of the releases", log.network, isOutage, checker.Outage{
 		Start: now, BelowThreshold: keypers.countQuorums((*machine).isRunning) == 0, WithoutRegistry: registry.countQuorums((*machine).isRunning) == 0,
 	})
+	for _, keyper := range keypers.listMembers() {
+		keyper.absences = scenario.UpdateOutages(keyper.absences, !keyper.isUsable(), checker.Outage{Start: now})
+	}
 	hasFullDisk := func(member *machine) bool { return member.hasFullDisk }
 	for _, gateways := range s.cluster.markets {
 		name, lacksMajority := gateways.name, !gateways.hasQuorum((*machine).isUsable)
@@ -47,4 +51,15 @@ func (s *simulation) isScheduleExhausted() bool {
 	}
 	return *last > 0 && s.cluster.genesis.GetDueRound(time.Now()) > *last && time.Now().Before(s.healsAt) &&
 		len(s.cluster.registry.listMembers().filter((*machine).isLeader)) == 0
+}
+
+// backdateAbsence follows the loss of a keyper's disk, which takes with it the attestations that no gateway could store yet.
+func (s *simulation) backdateAbsence(keyper *machine) {
+	s.updateOutages()
+	absence := &keyper.absences[len(keyper.absences)-1]
+	for _, outage := range slices.Backward(s.outages.gateways[s.cluster.markets[0].name]) {
+		if outage.End == 0 || outage.End.Add(checker.OpeningDeadline) >= absence.Start {
+			absence.Start = min(absence.Start, outage.Start)
+		}
+	}
 }

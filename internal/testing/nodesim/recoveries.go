@@ -17,6 +17,8 @@ import (
 type recoveryLog struct {
 	// loss is set from when no majority has its data until a majority has it again. It is the template of the next recovery.
 	loss *checker.Recovery
+	// restartedWithoutDataAt is the StartedAt of the last loss.
+	restartedWithoutDataAt checker.Instant
 	// generation is nil until a gateway has reported one.
 	generation *uint64
 	recoveries []checker.Recovery
