@@ -48,6 +48,7 @@ func (p *peer) serve(conn connection, lane Lane) {
 		if current := p.session.Load(); current != nil {
 			current.links[Live].queue.push(frame{frameType: framePing})
 		}
+		p.limitPendingDial()
 		wakeup.Signal(p.redial)
 		p.raftLaneSilentIntervals.Store(0) // The peer is about to dial that lane too.
 		if p.liveInboundCount.Add(1) > 1 {

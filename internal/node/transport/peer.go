@@ -39,6 +39,7 @@ type peer struct {
 	cancel context.CancelFunc
 	// redial skips the back-off when the peer has shown that it is back.
 	redial          chan struct{}
+	pendingDial     atomic.Pointer[pendingDial]
 	session         atomic.Pointer[session]
 	silentIntervals atomic.Int32
 	// raftLaneSilentIntervals counts monitor intervals since bytes arrived on the Raft lane that the peer has dialled.
@@ -62,7 +63,7 @@ func (p *peer) maintain() {
 	for failureCount := 0; p.ctx.Err() == nil; failureCount++ {
 		addresses := *p.addresses.Load()
 		address := addresses[addressIndex%len(addresses)]
-		conn, err := p.dial(p.ctx, address, Live)
+		conn, err := p.dialLive(address)
 		if cause, isUnresolved := errors.AsType[*net.DNSError](err); isUnresolved {
 			p.symptoms.unresolved.record(cause.Error())
 		} else {
