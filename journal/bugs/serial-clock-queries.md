@@ -17,3 +17,11 @@ Queries overlap. The existing rate limit and the timeout bound their number. A s
 Ending the old query at the next release was rejected: with short periods no query would wait long enough to expose a fast clock.
 
 Test: `releasedriver.TestSlowClockQueryDoesNotDelayTheTimeOfTheNextRelease`.
+
+## A second cause
+
+Another seed had a time that was 5 s late. A query failed within 30 ms, because the registry had just committed a roster, and the release was saved without a time.
+The next query succeeded 100 ms later, but the gateways were down. A keyper dated such a release with its latest query whenever it was asked, so the time rose until they returned.
+The keyper now keeps the first time that covers the release, in memory.
+
+Test: `releasedriver.TestReleaseThatWasSavedWithoutATimeKeepsThatOfTheNextQuery`.

@@ -47,7 +47,9 @@ type store struct {
 	// unsaved holds each release until the round log can return it.
 	unsaved         map[network.Round]roundlog.Record
 	latestTimestamp timestamp
-	queuedShares    []release.LoggedShare
+	// pinnedTimestamps are those of releases that were saved without one, oldest first.
+	pinnedTimestamps []timestamp
+	queuedShares     []release.LoggedShare
 }
 
 // openStore opens both logs and returns the logged shares.

@@ -23,6 +23,9 @@ import (
 // maxQueryInterval spaces the queries of a backlog. One query covers any number of releases.
 const maxQueryInterval = 100 * time.Millisecond
 
+// maxPinnedTimestamps counts outages of the clocks. The releases of older ones get the latest time.
+const maxPinnedTimestamps = 256
+
 // timestamp states that the node served the releases of rounds no later than a Unix time.
 type timestamp struct {
 	rounds       roundset.Set
@@ -91,10 +94,27 @@ func (s *store) setTimestamp(latest timestamp) {
 	}
 }
 
+// pinTimestamp keeps the latest time for those of undated that it covers, and returns them.
+// Otherwise their time would rise with every query until a gateway has stored the attestation.
+func (s *store) pinTimestamp(undated roundset.Set) roundset.Set {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pinned := timestamp{rounds: undated.Intersect(s.latestTimestamp.rounds), heldAtMillis: s.latestTimestamp.heldAtMillis}
+	if len(pinned.rounds) > 0 {
+		s.pinnedTimestamps = append(s.pinnedTimestamps[max(len(s.pinnedTimestamps)-maxPinnedTimestamps+1, 0):], pinned)
+	}
+	return pinned.rounds
+}
+
 // findTimestamp returns a time for a release that was saved without one, or 0 if there is none yet.
 func (s *store) findTimestamp(round network.Round) (heldAtMillis uint64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	for _, pinned := range s.pinnedTimestamps {
+		if pinned.rounds.Contains(round) {
+			return pinned.heldAtMillis
+		}
+	}
 	if !s.latestTimestamp.rounds.Contains(round) {
 		return 0
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -41,4 +42,15 @@ func TestSlowClockQueryDoesNotDelayTheTimeOfTheNextRelease(t *testing.T) {
 		time.Sleep(trigger.ClockQueryTimeout)
 		require.Equal(t, releasedAtMillis, clock.store.findTimestamp(2))
 	})
+}
+
+// The gateways may be down, and fetch the attestation many queries later.
+func TestReleaseThatWasSavedWithoutATimeKeepsThatOfTheNextQuery(t *testing.T) {
+	r := newIdleReleaser(t, networktest.New(t, networktest.Options{}), make(logLines, 16))
+	r.writer.unattested = roundset.New(1, 1)
+	for sequence := range uint64(3) {
+		r.store.setTimestamp(timestamp{rounds: roundset.New(1, 1+network.Round(sequence)), heldAtMillis: 1000 + sequence, sequence: sequence})
+		r.writer.queueLateAttestations()
+	}
+	require.Equal(t, uint64(1000), r.store.findTimestamp(1))
 }

@@ -127,9 +127,7 @@ func (w *writer) saveRecords(waitsForTimestamp bool) error {
 
 // queueLateAttestations pushes the rounds that were saved without a time and now have one.
 func (w *writer) queueLateAttestations() {
-	w.store.mutex.RLock()
-	ready := w.unattested.Intersect(w.store.latestTimestamp.rounds)
-	w.store.mutex.RUnlock()
+	ready := w.store.pinTimestamp(w.unattested)
 	w.unattested = w.unattested.Subtract(ready)
 	w.sender.queueRounds(ready)
 }
