@@ -186,8 +186,22 @@ func (r *replica) isForeign(membership *peerpb.ReplicationMembership) bool {
 // handleForeignPeer lets only a leader end this replica, so a stray disk with a high generation cannot take its files.
 func (r *replica) handleForeignPeer(p *peertable.Peer) {
 	own := getGeneration(r.membership)
-	if getPeerGeneration(p).Compare(own) > 0 && p.ClaimsLeadership() && !r.witnessed.isPending && !r.isObsolete(p.Status.GetMembership()) {
-		source := &supersedingLeader{identity: p.Identity, replacedGeneration: own}
+	isSuperseding := getPeerGeneration(p).Compare(own) > 0 || r.hasRestoredMajority(getPeerGeneration(p))
+	if isSuperseding && p.ClaimsLeadership() && !r.witnessed.isPending && !r.isObsolete(p.Status.GetMembership()) {
+		source := &supersedingLeader{identity: p.Identity, generation: getPeerGeneration(p), replacedGeneration: own}
 		r.stop(&restartError{change: func() error { return r.group.store.replaceSupersededFiles(source) }})
 	}
+}
+
+// hasRestoredMajority reports whether a majority of the voters has returned to an earlier generation, so that this replica's can elect
+// no leader again. Only an optional witness lets such a majority go on, and it has supplied all that the later generation acknowledged.
+func (r *replica) hasRestoredMajority(earlier Generation) bool {
+	if r.group.witnessed.optional.Load() == nil || r.leaderID != 0 || earlier.Compare(getGeneration(r.membership)) >= 0 {
+		return false
+	}
+	desired, _ := r.group.getDesiredMembers()
+	return isDesiredMajority(desired, func(identity network.Identity) bool {
+		p := r.peers.FindForeign(identity)
+		return r.peers.IsLive(p) && getPeerGeneration(p) == earlier
+	})
 }

@@ -226,3 +226,25 @@ func TestRebuildKeepsARemovedVoterThatMayHoldTheOnlyHistory(t *testing.T) {
 		c.WaitUntil("the removal", func() bool { return c.getGroup(1).CheckMember(removed) != nil })
 	})
 }
+
+// An optional witness fences no generation, so the restored voters elect a leader. The third can never have a majority again.
+func TestRebuiltReplicaJoinsAMajorityThatWasRestoredToBeforeTheRebuild(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.checkConverged()
+		first, second := c.backUp(1), c.backUp(2)
+		c.wipeAndStart(1, 2)
+		c.surveyReplicas(0)
+		c.rebuildFrom(0)
+		c.checkConverged()
+
+		c.getGroup(0).SetOptionalWitness(0, true)
+		c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(0, true) }
+		c.kill(1, 2)
+		c.WaitUntil("the end of the leadership", func() bool { return c.findLeader(0) < 0 })
+		c.restore(1, first)
+		c.restore(2, second)
+		c.start(1, 2)
+		clear(c.acknowledged)
+		require.NotContains(c.t, c.checkConverged(), rebuildCommand)
+	})
+}

@@ -22,8 +22,8 @@ const (
 
 // supersedingLeader is the leader for which this process has set the files of replacedGeneration aside.
 type supersedingLeader struct {
-	identity           network.Identity
-	replacedGeneration Generation
+	identity                       network.Identity
+	generation, replacedGeneration Generation
 }
 
 func (s *store) replaceSupersededFiles(leader *supersedingLeader) error {
@@ -89,8 +89,10 @@ func (r *replica) returnToSupersededFiles() bool {
 	}
 	isStatusDue := time.Since(r.startedAt) < peerTimeout && !r.peers.IsRunning(leader.identity) &&
 		r.group.config.Mesh.IsConnected(leader.identity)
-	isNewer := func(p *peertable.Peer) bool { return getPeerGeneration(p).Compare(leader.replacedGeneration) > 0 }
-	if isStatusDue || slices.ContainsFunc(r.peers.ListRunning(), isNewer) {
+	isSuperseding := func(p *peertable.Peer) bool {
+		return getPeerGeneration(p) == leader.generation || getPeerGeneration(p).Compare(leader.replacedGeneration) > 0
+	}
+	if isStatusDue || slices.ContainsFunc(r.peers.ListRunning(), isSuperseding) {
 		return false
 	}
 	r.stop(&restartError{change: func() error {
