@@ -33,6 +33,10 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 		h.Outages = []Outage{{Start: due.Add(time.Second), End: due.Add(2 * time.Second), WithoutRegistry: true}}
 		h.GatewayOutages = []Outage{{Start: due.Add(gatewayOffset), End: due.Add(time.Hour)}}
 	}
+	// loseRegistry leaves the last round undecided, and starts a registry majority without records at offset from its trigger time.
+	loseRegistry := func(h *History, offset time.Duration) {
+		h.Proofs[len(h.Proofs)-1].AnchorStatus, h.RegistryLostAt = proof.Undecided, h.GetTriggerTime(h.LastRound).Add(offset)
+	}
 	hashes := []network.Hash{{}, {2}, {1}}
 	for name, mutation := range map[string]func(h *History){
 		"":                   func(h *History) { refuseBid(h, h.CutoffMargin) },
@@ -50,6 +54,14 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 			early := h.Proofs[0]
 			denyRound(&early, 2)
 			early.Final = false
+			h.Proofs = append(h.Proofs, early)
+		},
+		" (the registry loses its records)":    func(h *History) { loseRegistry(h, 0) },
+		"undecided_round (due after the loss)": func(h *History) { loseRegistry(h, -startDelay-1) },
+		"undecided_round (decided before the loss)": func(h *History) {
+			early := h.Proofs[len(h.Proofs)-1]
+			loseRegistry(h, 0)
+			denyRound(&early, 2)
 			h.Proofs = append(h.Proofs, early)
 		},
 		" (both groups stop)":                              func(h *History) { leaveUndecided(h, 0) },

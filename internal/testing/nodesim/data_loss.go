@@ -66,10 +66,24 @@ func (s *simulation) drawLoss(current *step) diskChange {
 func drawDamage(current *step, kinds ...simdisk.Damage) diskChange {
 	fileShare, kind := drawElement(current.random, 0.05, 0.2, 0.5), drawElement(current.random, kinds...)
 	return func(member *machine) string {
-		paths := member.disk.DamageFiles(kind, fileShare)
+		paths := member.disk.DamageFiles(kind, func(path string) bool {
+			return current.random.Float64() < fileShare && member.group.allowDamage(member, path)
+		})
 		fmt.Fprintf(member.log, "%s in %s\n", kind, paths)
 		return fmt.Sprintf("with %s in %d files", kind, len(paths))
 	}
+}
+
+// allowDamage lets only a minority damage its copy of a history segment. Segments have no parity, and nothing is promised for a record without an intact copy.
+func (g *group) allowDamage(member *machine, path string) bool {
+	if !strings.Contains(path, "/history/") {
+		return true
+	}
+	if !g.hasQuorum(func(other *machine) bool { return other != member && !slices.Contains(other.damagedSegments, path) }) {
+		return false
+	}
+	member.damagedSegments = append(member.damagedSegments, path)
+	return true
 }
 
 // replaceDisks cuts the power of the reserved targets, and starts them with changed disks after the step's duration.

@@ -33,6 +33,9 @@ func (s *simulation) slowDisks(current *step) {
 
 func (s *simulation) fillDisks(current *step) {
 	targets := s.drawTargets(current).filter(func(member *machine) bool { return !member.hasFullDisk })
+	if len(targets) == 0 {
+		return
+	}
 	setFull := func(isFull bool) {
 		for _, member := range targets {
 			member.hasFullDisk = isFull

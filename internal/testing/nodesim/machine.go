@@ -51,7 +51,8 @@ type machine struct {
 	impairmentCount        int
 	hasFullDisk, isRetired bool
 	// absences lists when a keyper could not attest, or attested what it has lost since.
-	absences []checker.Outage
+	absences        []checker.Outage
+	damagedSegments []string
 	// readFaultCount counts the faults that have made blocks unreadable.
 	readFaultCount int
 	// hasLostData is set until a node with an empty, old or damaged disk has caught up. isWiped is that for an empty disk.

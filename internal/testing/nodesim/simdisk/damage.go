@@ -27,13 +27,13 @@ func (n *inode) visitTree(name string, visit func(name string, node *inode)) {
 	}
 }
 
-// DamageFiles damages each file with probability fileShare, and returns the paths of those files.
+// DamageFiles damages each file whose path isSelected accepts, and returns the paths of those files.
 // It selects among the bytes that are not zero, because most of a preallocated file is unused.
-func (d *Disk) DamageFiles(kind Damage, fileShare float64) (paths []string) {
+func (d *Disk) DamageFiles(kind Damage, isSelected func(path string) bool) (paths []string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.root.visitTree("", func(name string, node *inode) {
-		if len(node.blocks) > 0 && rand.Float64() < fileShare {
+		if len(node.blocks) > 0 && isSelected(name) {
 			node.damageBlock(kind, slices.Sorted(maps.Keys(node.blocks))[rand.N(len(node.blocks))])
 			paths = append(paths, name)
 		}

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func selectAll(string) bool { return true }
+
 func writeFile(t *testing.T, disk *Disk, name, text string) vfs.File {
 	opened, err := disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
@@ -86,7 +88,7 @@ func TestDamageIsDurableAndSparesClones(t *testing.T) {
 		original := New()
 		writeFile(t, original, "file", text)
 		disk := original.Clone()
-		require.Equal(t, []string{"file"}, disk.DamageFiles(damage, 1))
+		require.Equal(t, []string{"file"}, disk.DamageFiles(damage, selectAll))
 		disk.LosePower(0)
 		require.NotEqual(t, text, readFile(t, disk, "file"))
 		require.Equal(t, text, readFile(t, original, "file"))
@@ -96,7 +98,7 @@ func TestDamageIsDurableAndSparesClones(t *testing.T) {
 func TestReadErrorsOutlastAPowerLossAndKeepTheData(t *testing.T) {
 	disk := New()
 	writeFile(t, disk, "file", "data")
-	disk.DamageFiles(UnreadableBlock, 1)
+	disk.DamageFiles(UnreadableBlock, selectAll)
 	disk.LosePower(1)
 	_, err := io.ReadAll(writeFile(t, disk, "file", ""))
 	require.ErrorIs(t, err, syscall.EIO)
