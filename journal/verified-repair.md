@@ -58,4 +58,5 @@ One flipped bit at a sole survivor would then cost a round that is intact. But s
 - An unanchored round whose settlement is wholly destroyed needs a gateway with a complete index. Otherwise an operator must discard it, even if its file is whole.
 - A gateway that has been through a recovery with an earlier version has no divergence file. Its index then verifies no round with bids from before the upgrade.
 - A recovery of a group with a salvaged segment needs `--ignore-unreachable` if a removed, unretired gateway is down.
-- A peer of the previous version applies no divergence, so the third row holds once every gateway is upgraded.
+- A peer of the previous version applies no divergence. Trusting it [served a superseded root](recorded-facts-check.md), so the salvaging gateway now limits that peer's unverified segments itself.
+  Such a peer still runs its own salvages by its old rules, and the others copy the result.

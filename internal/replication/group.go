@@ -44,6 +44,7 @@ type Mesh interface {
 	HandleCall(kind transport.Kind, handler func(ctx context.Context, from network.Identity, request []byte) ([]byte, error))
 	IsConnected(peer network.Identity) bool
 	IsRaftLaneStalled(peer network.Identity) bool
+	GetWireLevel(peer network.Identity) int
 }
 
 // Member is a node that should hold a replica.

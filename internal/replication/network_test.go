@@ -180,6 +180,8 @@ func isControlMessage(kind transport.Kind, payload []byte) bool {
 
 func (m *testMesh) IsConnected(peer network.Identity) bool { return m.findRemote(peer) != nil }
 
+func (m *testMesh) GetWireLevel(network.Identity) int { return transport.WireLevel }
+
 func (m *testMesh) IsRaftLaneStalled(peer network.Identity) bool {
 	m.network.mutex.Lock()
 	defer m.network.mutex.Unlock()

@@ -117,9 +117,8 @@ func (s *Store) pruneDivergence() error {
 		}
 	}
 	for id := range (Rounds{Archive: next.segments.Archive}).All() {
-		view, synced := s.getSegmentView(id), s.GetInventory()
-		isVerified := view.Fork.ID == next.forkID && synced.ForkID == next.forkID &&
-			view.extent.Sequence <= synced.Sequence && !synced.Missing.Contains(id)
+		view := s.getSegmentView(id)
+		isVerified := view.Fork.ID == next.forkID && s.GetInventory().hasVerified(view, id)
 		// The running hash covers neither bytes beyond the extent nor an original.
 		if isVerified && !s.mayExceedExtent(id) && len(s.listOriginals(id)) == 0 {
 			next.segments.Archive, hasChanged = next.segments.Archive.Subtract(roundset.Set{id.GetRounds()}), true
@@ -147,7 +146,7 @@ func (s *Store) measureCurrentSize(ctx context.Context, id SegmentID) (uint64, e
 	s.mutex.Lock()
 	held := s.held
 	s.mutex.Unlock()
-	if held.ForkID == view.Fork.ID && view.extent.Sequence <= held.Sequence && !held.Missing.Contains(id) {
+	if held.hasVerified(view, id) {
 		return view.extent.Size, nil
 	}
 	return measureCommonSize(ctx, s.readAllBytes, id, recorded.commonThrough)
@@ -174,13 +173,43 @@ func measureCommonSize(ctx context.Context, read RawReader, id SegmentID, common
 	return size, nil
 }
 
+// isOfHistory reports whether the copy serves only the records of view's history from the archive segment id.
+func (c Copy) isOfHistory(view segmentView, id SegmentID) bool {
+	// A gateway either applies its own divergence, or must have verified the segment by its running hash.
+	return c.Inventory.ForkID == view.Fork.ID && (!c.HasNoDivergence || view.Fork.ID == 0 || c.Inventory.hasVerified(view, id))
+}
+
+// hasVerified reports whether the disk holds all that view names of the archive segment id, in view's history.
+func (n Inventory) hasVerified(view segmentView, id SegmentID) bool {
+	return n.ForkID == view.Fork.ID && view.extent.Sequence <= n.Sequence && !n.Missing.Contains(id)
+}
+
+// checkOutdatedPeers fails if a peer of view's generation has a record within gaps that is excluded only because of the peer's version.
+// That record may well be the current history's only copy.
+func checkOutdatedPeers(ctx context.Context, view segmentView, id SegmentID, peers []Copy, gaps []gap) error {
+	for _, peer := range peers {
+		if peer.Inventory.ForkID != view.Fork.ID || peer.isOfHistory(view, id) {
+			continue
+		}
+		for _, lost := range gaps {
+			if data, err := readRawRange(ctx, peer.ReadStrictly, id, lost.offset, lost.size); err != nil {
+				return err
+			} else if hasOriginalRecord(id, lost.offset, data) {
+				return ErrOutdatedPeer
+			}
+		}
+	}
+	return nil
+}
+
 // limitToHistory makes the copy's archive segment id end where it may start to differ from the history of view.
-func (c Copy) limitToHistory(ctx context.Context, view View, id SegmentID) (Copy, error) {
-	if c.Inventory.ForkID == view.Fork.ID {
-		return c, nil // That gateway's ReadRaw applies its own divergence.
+func (c Copy) limitToHistory(ctx context.Context, view segmentView, id SegmentID) (Copy, error) {
+	if c.isOfHistory(view, id) {
+		return c, nil
 	}
 	var commonThrough network.Round
-	if view.Fork.ID != 0 && c.Inventory.ForkID == view.Fork.PreviousID {
+	// A gateway that has rejoined may have missed several recoveries, unless there was only one.
+	if forkID := c.Inventory.ForkID; view.Fork.ID != 0 && (forkID == view.Fork.PreviousID || forkID == view.Fork.ID && view.Fork.PreviousID == 0) {
 		commonThrough = min(c.Inventory.SettledThrough, view.Fork.SettledThrough)
 	}
 	size, err := measureCommonSize(ctx, c.Read, id, commonThrough)
@@ -192,7 +221,8 @@ func (c Copy) limitToHistory(ctx context.Context, view View, id SegmentID) (Copy
 			return read(ctx, requested, offset, maxBytes)
 		}
 	}
-	return Copy{c.Inventory, limit(c.Read), limit(c.ReadStrictly)}, err
+	c.Read, c.ReadStrictly = limit(c.Read), limit(c.ReadStrictly)
+	return c, err
 }
 
 // readBefore reads as if the segment ended at end.

@@ -19,13 +19,16 @@ var ErrNotSalvaged = errors.New("segment not salvaged")
 // ErrUnverifiable marks intact archive records that may be of a superseded history, and that no running hash can verify.
 var ErrUnverifiable = errors.New("this gateway has not verified some records since the last recovery, and no other gateway can")
 
+// ErrOutdatedPeer marks such records at a Copy that HasNoDivergence.
+var ErrOutdatedPeer = errors.New("only a gateway of the previous version has some records, and it may have kept them from before a recovery")
+
 // SalvageInput is what a salvage may use and give up.
 type SalvageInput struct {
 	// Peers holds the other gateways, of any generation.
 	Peers []Copy
 	// LoggedRecords holds the records of log entries that a peer has not applied.
 	LoggedRecords []LoggedRecord
-	// AcceptsLoss is an operator's consent to give up records that would fail the salvage with ErrUnreadable or ErrUnverifiable.
+	// AcceptsLoss is an operator's consent to give up records that would fail the salvage with ErrUnreadable, ErrUnverifiable or ErrOutdatedPeer.
 	AcceptsLoss bool
 }
 
@@ -81,7 +84,7 @@ type gap struct {
 // its round's files. A repeated salvage restores what peers have gained since, and otherwise fails with ErrNotSalvaged.
 func (s *Store) Salvage(ctx context.Context, id SegmentID, input SalvageInput) error {
 	view := s.getSegmentView(id)
-	copies, err := s.listCopies(ctx, view.View, id, input.Peers)
+	copies, err := s.listCopies(ctx, view, id, input.Peers)
 	if err != nil {
 		return err
 	}
@@ -105,8 +108,13 @@ func (s *Store) Salvage(ctx context.Context, id SegmentID, input SalvageInput) e
 		}
 	}
 	gaps, intactCount := findGaps(id, data, view.SettledThrough)
-	if hasUnverifiedRecords && len(gaps) > 0 && !input.AcceptsLoss {
-		return ErrUnverifiable
+	if len(gaps) > 0 && !input.AcceptsLoss {
+		if hasUnverifiedRecords {
+			return ErrUnverifiable
+		}
+		if err := checkOutdatedPeers(ctx, view, id, input.Peers, gaps); err != nil {
+			return err
+		}
 	}
 	var rounds roundset.Set
 	for i := range gaps {
@@ -149,11 +157,11 @@ func (s *Store) Salvage(ctx context.Context, id SegmentID, input SalvageInput) e
 }
 
 // listCopies returns this disk and peers, each without archive records that may be of another history than view's.
-func (s *Store) listCopies(ctx context.Context, view View, id SegmentID, peers []Copy) ([]Copy, error) {
+func (s *Store) listCopies(ctx context.Context, view segmentView, id SegmentID, peers []Copy) ([]Copy, error) {
 	s.mutex.Lock()
 	held := s.held
 	s.mutex.Unlock()
-	copies := append([]Copy{{held, s.ReadRaw, s.ReadRawStrictly}}, s.listOriginalCopies(id, held)...)
+	copies := append([]Copy{{Inventory: held, Read: s.ReadRaw, ReadStrictly: s.ReadRawStrictly}}, s.listOriginalCopies(id, held)...)
 	for _, peer := range peers {
 		limited, err := peer.limitToHistory(ctx, view, id)
 		if err != nil {

@@ -130,7 +130,7 @@ func (s *Store) listOriginalCopies(id SegmentID, inventory Inventory) (copies []
 			}
 			return s.readOriginal(name, offset, maxBytes), nil
 		}
-		copies = append(copies, Copy{inventory, read, read})
+		copies = append(copies, Copy{Inventory: inventory, Read: read, ReadStrictly: read})
 	}
 	return copies
 }

@@ -1,0 +1,3 @@
+# A check of recorded facts
+
+A salvage took a superseded settlement from a peer of the previous version; see `backfill.TestSalvageCopiesNoSupersededRecordOfAnOutdatedPeer`.
