@@ -161,6 +161,8 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 		refused   = refusals{}
 		retry     retryCounter
 		lastError error
+		// lastAnswer is the last "unavailable" that a node has sent. Unlike a failed connection to another node, it names a cause.
+		lastAnswer timedError
 	)
 	ctx, cancel := c.bindContext(ctx)
 	defer attempts.Wait()
@@ -195,6 +197,9 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 	for {
 		select {
 		case <-ctx.Done():
+			if time.Since(lastAnswer.receivedAt) < attemptTimeout && !connect.IsWireError(lastError) && !errors.Is(lastError, ErrInvalidAnswer) {
+				lastError = lastAnswer.err
+			}
 			return zero, explainTimeout(ctx, lastError)
 		case <-timer.C:
 			width := plan.getNextWidth(len(startedAt))
@@ -229,6 +234,9 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 				timeouts[result.node] = 2 * timeout
 			}
 			lastError = fmt.Errorf("%s: %w", result.node.member.Name, result.err)
+			if connect.IsWireError(result.err) && connect.CodeOf(result.err) == connect.CodeUnavailable {
+				lastAnswer = timedError{lastError, time.Now()}
+			}
 			if result.node == c.pinned && connect.CodeOf(result.err) == connect.CodeUnimplemented {
 				return zero, lastError // Options.ReleaseURL names a server without releases, and there is no other to ask.
 			}

@@ -56,6 +56,14 @@ All four were found by reading, before any test ran. The next was not:
 - **Each attempt was to confirm the newest head.** In one of those runs the machine's disk was overloaded, the schedule grew twice a second, and an approval timed out for 10 s.
   Keypers that lag by more than a call's 2 s never have the newest head, so nothing is confirmed. Attempts now keep their head, and an approval needs no assignment. `TestExtensionsAreServedWhileTheKeypersDisksLagBehind` failed before.
 
+A second model tested the change on separate processes, and found three more:
+
+| Fault | Fix | Test that failed before |
+|---|---|---|
+| The minimum, lifted at one registry node, made every node serve assignments that no keyper held | Without the keypers, the second step counts only lifted nodes | `TestOnlyARegistryMajorityCanLiftTheMinimum` |
+| A bid for an unconfirmed round failed with a stopped keyper's "connection refused" | The client prefers a node's answer to a failed connection. Nodes refuse at once after 2 s without progress, and warn in their status | `TestClientNamesTheMissingConfirmationAndNotAStoppedKeyper` |
+| The list of proposals named an unconfirmed roster, so the client called the answer invalid | It is `unavailable`, with the cause | `TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry` |
+
 ## What was deleted
 
 Fixed extension steps for long epochs and silent nodes, the survey that allowed a long extension, the keypers' report of their saved epoch with the wait for every gateway,

@@ -139,6 +139,15 @@ func checkCount(committee *network.Roster, count, expectedCount int, cause error
 // Confirm runs call for the keypers of committee. It returns nil once a threshold of the calls has succeeded, or
 // the minimum if all others have failed or timed out. It does not wait again for a keyper that has timed out, unless it needs that one.
 func (c *Client) Confirm(ctx context.Context, committee *network.Roster, call func(context.Context, network.Identity) error) error {
+	err := c.ConfirmWithMinimum(ctx, committee, call)
+	if errors.Is(err, ErrNoQuorum) && c.IsLifted() {
+		return nil
+	}
+	return err
+}
+
+// ConfirmWithMinimum is Confirm, but reports too few holders also while the minimum is lifted.
+func (c *Client) ConfirmWithMinimum(ctx context.Context, committee *network.Roster, call func(context.Context, network.Identity) error) error {
 	keypers := listKeypers(committee, c.isResponsive)
 	if len(keypers) < getMinimum(committee) && !c.IsLifted() {
 		keypers = listKeypers(committee, c.isConnected)
@@ -159,9 +168,6 @@ func (c *Client) Confirm(ctx context.Context, committee *network.Roster, call fu
 		} else if holderCount++; holderCount == committee.Threshold {
 			break
 		}
-	}
-	if c.IsLifted() {
-		return nil
 	}
 	return checkCount(committee, holderCount, getMinimum(committee), cause)
 }

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,20 +77,18 @@ func (c *confirmer) copyProposal(ctx context.Context, proposal *schedule.Proposa
 }
 
 // confirm makes one attempt at both steps.
-func (c *confirmer) confirm(ctx context.Context, sendCopy func(context.Context, network.Identity) error) error {
-	committees, err := c.listCommittees()
-	if err != nil {
-		return err
-	}
+func (c *confirmer) confirm(ctx context.Context, sendCopy registrysync.CopyCall) error {
+	committees, keyperErr := c.listCommittees()
 	for _, committee := range committees {
-		if err := c.keypers.Confirm(ctx, committee, sendCopy); err != nil {
+		keyperErr = cmp.Or(keyperErr, c.keypers.ConfirmWithMinimum(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
+			_, err := sendCopy(ctx, keyper)
 			return err
-		}
+		}))
 	}
-	if c.keypers.IsLifted() {
-		return nil // Without keypers, no node may ever become current.
+	if keyperErr != nil && !c.keypers.IsLifted() {
+		return keyperErr
 	}
-	return c.copyToRegistry(ctx, sendCopy)
+	return c.copyToRegistry(ctx, sendCopy, keyperErr)
 }
 
 // listCommittees returns the committees from that of the last confirmed assignment to the newest. A restored node reads
@@ -112,7 +111,8 @@ func (c *confirmer) listCommittees() ([]*network.Roster, error) {
 }
 
 // copyToRegistry is step 2. The nodes that have committed a new roster may confirm it, because an added one need not run yet.
-func (c *confirmer) copyToRegistry(ctx context.Context, sendCopy func(context.Context, network.Identity) error) error {
+// A node with the minimum lifted always counts, and after keyperErr no other does.
+func (c *confirmer) copyToRegistry(ctx context.Context, sendCopy registrysync.CopyCall, keyperErr error) error {
 	chain := c.follower.GetChain()
 	rosters := []*network.Roster{chain.GetLatestRoster()}
 	if previous, err := chain.GetRoster(rosters[0].Version - 1); err == nil && c.follower.GetConfirmedMark().RosterVersion <= previous.Version {
@@ -130,9 +130,10 @@ func (c *confirmer) copyToRegistry(ctx context.Context, sendCopy func(context.Co
 	defer cancel()
 	holderCounts := make([]int, len(rosters))
 	var cause error
-	for result := range transport.CallAll(ctx, nodes, func(ctx context.Context, node network.Identity) (struct{}, error) {
-		return struct{}{}, sendCopy(ctx, node)
-	}) {
+	for result := range transport.CallAll(ctx, nodes, sendCopy) {
+		if result.Err == nil && !result.Value.GetIsMinimumLifted() && (keyperErr != nil || !result.Value.GetIsCurrent()) {
+			result.Err = cmp.Or(keyperErr, registrysync.ErrNotCurrent)
+		}
 		// A node of wire level 4 serves what it holds anyway, and must not stop an upgrade.
 		if result.Err != nil && !errors.Is(result.Err, transport.ErrUnsupportedKind) {
 			cause = result.Err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -212,6 +213,25 @@ func TestExtensionsAreServedWithTheMinimumOfKeypers(t *testing.T) {
 	c.waitForServedAssignment(gateway, round)
 }
 
+func TestOnlyARegistryMajorityCanLiftTheMinimum(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, 10)
+	gateway := c.gateways[0]
+	c.registries[0].Config.Registry.StartWithoutKeypers = true
+	c.startAll()
+	c.waitForSecondEpoch()
+	c.waitUntilReady(c.registries...)
+	stopNodes(c.keypers...)
+	round := c.waitForExtensions(gateway).FirstRound
+	c.requireUnconfirmed(gateway, round)
+	require.Contains(t, strings.Join(gateway.runtime.GetStatus().GetWarnings(), "\n"), "are not confirmed")
+
+	stopNodes(c.registries...)
+	c.registries[1].Config.Registry.StartWithoutKeypers = true
+	startNodes(c.registries...)
+	c.waitForServedAssignment(gateway, round)
+}
+
 // Each keyper stores an entry only after the registry has signed 60 more, which takes longer than a call's timeout.
 func TestExtensionsAreServedWhileTheKeypersDisksLagBehind(t *testing.T) {
 	t.Parallel()
@@ -330,6 +350,8 @@ func TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry(t *te
 	})
 	lost := c.waitForExtensions(gateway)
 	require.Zero(t, gateway.countServedRosterChanges())
+	_, err := client.ListRosterProposals(t.Context(), connect.NewRequest(&tuvalov1.ListRosterProposalsRequest{}))
+	require.ErrorContains(t, err, "too few keypers are known to have stored it")
 	c.restoreWithoutUnstoredSchedule(holdWrites, restoreBackup)
 	wipeNodes(added...)
 	startNodes(added...)

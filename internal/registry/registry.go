@@ -131,6 +131,7 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Public.Handle(tuvalov1connect.NewRosterServiceHandler(s, node.BulkHandlerOptions))
 	runtime.Admin.Handle(tuvalov1connect.NewRegistryAdminServiceHandler(s, node.HandlerOptions))
 	s.confirmer = &confirmer{follower: source, keypers: s.keypers}
+	source.SetLiftSource(s.keypers.IsLifted)
 	scheduleChanges := source.Subscribe()
 	runtime.Go("schedule confirmation", func(ctx context.Context) error { return s.confirmer.run(ctx, scheduleChanges) })
 	runtime.Go("schedule survey", s.runFirstSurvey)

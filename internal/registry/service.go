@@ -251,6 +251,9 @@ func (s *server) ListRosterProposals(ctx context.Context, _ *connect.Request[tuv
 		proposals = state.ListProposals()
 		return state.GetChain()
 	})
+	if err := s.follower.GetConfirmedSchedule().WaitForRoster(ctx, chain.GetLatestRoster().Version); err != nil {
+		return nil, convertError(err)
+	}
 	response := &tuvalov1.ListRosterProposalsResponse{RosterVersion: chain.GetLatestRoster().Version}
 	for _, proposal := range proposals {
 		description, err := describeProposal(chain, proposal)

@@ -1,9 +1,12 @@
 package registry_test
 
 import (
+	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -18,16 +21,22 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// The registry reaches one keyper, which is too few to confirm an extension. The others get it from their peers.
-func TestUnconfirmedAssignmentAdmitsNoBidAndDelaysNoRelease(t *testing.T) {
-	t.Parallel()
-	ctx := devnettest.NewContext(t)
-	c := devnettest.OpenInProcess(ctx, t, devnet.Options{
+// startWholeNodes runs the production setup, with releases and bids, which the fixture omits.
+func startWholeNodes(t *testing.T) *devnettest.InProcessCluster {
+	c := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
 		RegistryCount: 1, KeyperCount: 4, GatewayCount: 1, Period: 4 * testPeriod, EpochDuration: 60 * testPeriod,
 	})
 	c.StartNodes()
+	gateway := c.GetNodes(network.RoleGateway)[0].Server.Runtime
+	wait.Until(t, wait.NewCheck("a ready gateway", func() bool { return len(gateway.GetStatus().GetProblems()) == 0 }))
+	return c
+}
+
+// The registry reaches one keyper, which is too few to confirm an extension. The others get it from their peers.
+func TestUnconfirmedAssignmentAdmitsNoBidAndDelaysNoRelease(t *testing.T) {
+	t.Parallel()
+	ctx, c := devnettest.NewContext(t), startWholeNodes(t)
 	registry, keypers, gateway := c.GetNodes(network.RoleRegistry)[0], c.GetNodes(network.RoleKeyper), c.GetNodes(network.RoleGateway)[0]
-	wait.Until(t, wait.NewCheck("a ready gateway", func() bool { return len(gateway.Server.Runtime.GetStatus().GetProblems()) == 0 }))
 	connection, exchange := devnettest.Connect(t, c.Cluster)
 	require.NoError(t, exchange.EnrollTraders(ctx, client.Trader{Identity: network.GetIdentity(c.TraderKey)}))
 
@@ -58,4 +67,19 @@ func TestUnconfirmedAssignmentAdmitsNoBidAndDelaysNoRelease(t *testing.T) {
 	c.Links.Block(func(_, _ string) bool { return false })
 	_, err = devnettest.SubmitBid(ctx, connection, c.TraderKey, []byte("bid"))
 	require.NoError(t, err)
+}
+
+func TestClientNamesTheMissingConfirmationAndNotAStoppedKeyper(t *testing.T) {
+	t.Parallel()
+	c := startWholeNodes(t)
+	gateway := c.GetNodes(network.RoleGateway)[0].Server.Runtime
+	connection, _ := devnettest.Connect(t, c.Cluster)
+	devnettest.StopNodes(c.GetNodes(network.RoleKeyper)...)
+	wait.Until(t, wait.NewCheck("the warning", func() bool {
+		return strings.Contains(strings.Join(gateway.GetStatus().GetWarnings(), "\n"), "are not confirmed")
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := connection.GetScheduleEntry(ctx, network.Round(gateway.GetStatus().GetLastScheduledRound()))
+	require.ErrorContains(t, err, "too few keypers are known to have stored it")
 }

@@ -69,14 +69,15 @@ func (c ConfirmedSchedule) encodeChangesAfter(version uint64) []*tuvalov1.Roster
 	return changes[:min(uint64(len(changes)), count)]
 }
 
-// waitUntil returns ErrUnconfirmed unless isConfirmed holds within lookupTimeout. Nothing announces a release, so it polls too.
+// waitUntil returns ErrUnconfirmed unless isConfirmed holds within lookupTimeout, or at once in an outage.
+// Nothing announces a release, so it polls too.
 func (c ConfirmedSchedule) waitUntil(ctx context.Context, isConfirmed func() bool) error {
 	if isConfirmed() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	if !c.follower.waitForProgress(ctx, isConfirmed) {
+	if c.follower.marks.isOverdue() || !c.follower.waitForProgress(ctx, isConfirmed) {
 		return ErrUnconfirmed
 	}
 	return nil
@@ -93,6 +94,14 @@ func (f *Follower) waitForProgress(ctx context.Context, condition func() bool) b
 			return false
 		}
 	}
+}
+
+// WaitForRoster returns nil if this node serves the roster with version, within lookupTimeout.
+func (c ConfirmedSchedule) WaitForRoster(ctx context.Context, version uint64) error {
+	if err := c.waitUntil(ctx, func() bool { return c.getRosterVersion() >= version }); err != nil {
+		return fmt.Errorf("roster version %d: %w", version, err)
+	}
+	return nil
 }
 
 // WaitForConfirmedRoster returns nil once the roster with version and hash is confirmed.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
@@ -13,22 +13,27 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// CopyCall is the result of NewCopyCall.
+type CopyCall = transport.CallFunc[*peerpb.ScheduleCopyResponse]
+
+// SetLiftSource makes a registry node report whether its operator has lifted the keyper minimum. It may be called only during setup.
+func (f *Follower) SetLiftSource(isLifted func() bool) { f.isMinimumLifted = isLifted }
+
 // NewCopyCall returns a call that succeeds once its peer holds everything up to head, a result of GetHead, and proposal,
-// which may be nil. A keyper has then synced them. A registry node is current, and has them in memory. The peer may be this node.
-func (f *Follower) NewCopyCall(head *peerpb.ScheduleHead, proposal *schedule.Proposal) func(context.Context, network.Identity) error {
+// which may be nil. A keyper has then synced them. A registry node has them in memory. The peer may be this node.
+func (f *Follower) NewCopyCall(head *peerpb.ScheduleHead, proposal *schedule.Proposal) CopyCall {
 	request := &peerpb.ScheduleCopyRequest{
 		Head: f.addHashes(&peerpb.ScheduleHead{RosterVersion: head.GetRosterVersion(), EntryCount: head.GetEntryCount()}),
 	}
 	if proposal != nil {
 		request.Proposal = proposal.Encode()
 	}
-	call := transport.NewCall[emptypb.Empty](f.config.Mesh, transport.KindScheduleCopy, request)
-	return func(ctx context.Context, peer network.Identity) error {
+	call := transport.NewCall[peerpb.ScheduleCopyResponse](f.config.Mesh, transport.KindScheduleCopy, request)
+	return func(ctx context.Context, peer network.Identity) (*peerpb.ScheduleCopyResponse, error) {
 		if peer == f.config.Self {
-			return f.storeCopy(ctx, request)
+			return f.answerCopy(ctx, request)
 		}
-		_, err := call(ctx, peer)
-		return err
+		return call(ctx, peer)
 	}
 }
 
@@ -42,16 +47,22 @@ func (f *Follower) serveCopy(ctx context.Context, from network.Identity, encoded
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return nil, f.storeCopy(ctx, request)
+	response, err := f.answerCopy(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return proto.Marshal(response)
+}
+
+func (f *Follower) answerCopy(ctx context.Context, request *peerpb.ScheduleCopyRequest) (*peerpb.ScheduleCopyResponse, error) {
+	response := &peerpb.ScheduleCopyResponse{IsCurrent: f.heads.isCurrent.Load(), IsMinimumLifted: f.isMinimumLifted()}
+	return response, f.storeCopy(ctx, request)
 }
 
 func (f *Follower) storeCopy(ctx context.Context, request *peerpb.ScheduleCopyRequest) error {
 	head, isRegistry := request.GetHead(), f.config.Role == network.RoleRegistry
 	if head.GetEntryCount() > 0 && len(head.GetAssignmentDigest()) == 0 {
 		return fmt.Errorf("head has no digest of assignment %d", head.GetEntryCount()-1)
-	}
-	if err := f.CheckCurrent(); err != nil && isRegistry {
-		return err
 	}
 	var err error
 	isDecided := f.waitForProgress(ctx, func() bool {

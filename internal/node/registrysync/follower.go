@@ -54,6 +54,7 @@ type Follower struct {
 	// fileRosterVersion is the last in Config.RosterFile, which a node has served before.
 	fileRosterVersion uint64
 	releaseSource     func() network.Round
+	isMinimumLifted   func() bool
 	// checkRemainingWork fails while a removed node has to keep running although its last epoch is erased.
 	checkRemainingWork func() error
 	// demands queues rounds whose entries a caller missed.
@@ -100,6 +101,7 @@ func New(config Config) (*Follower, error) {
 		demands: make(chan network.Round, maxDemandCount), lookupSemaphore: semaphore.NewWeighted(1),
 	}
 	f.releaseSource = func() network.Round { return 0 }
+	f.isMinimumLifted = func() bool { return false }
 	f.marks, f.heads = newMarks(f), newHeads(f)
 	err := f.loadFiles()
 	if err != nil {

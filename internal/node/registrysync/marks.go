@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -45,6 +47,8 @@ type marks struct {
 	// last is the last confirmed assignment, or zero. mutex guards it.
 	last  network.Assignment
 	mutex sync.Mutex
+	// pendingSince is nil while everything is confirmed, and otherwise the time since which the mark has not moved towards the head.
+	pendingSince atomic.Pointer[time.Time]
 	// registryHeads maps the network.Identity of a registry node to its last receivedHead, until it disconnects.
 	registryHeads sync.Map
 	// wake is signalled after such a head, and when this node has a new roster or entry.
@@ -64,6 +68,7 @@ func newMarks(f *Follower) *marks {
 	m.confirmed.Store(&Mark{})
 	m.announced.Store(&peerpb.ScheduleMark{})
 	f.config.Mesh.HandleDisconnect(func(peer network.Identity) { m.registryHeads.Delete(peer) })
+	f.config.OnStatus(m.fillStatus)
 	return m
 }
 
@@ -89,6 +94,8 @@ func (m *marks) raise(rosterVersion, entryCount uint64) {
 		return
 	}
 	m.confirmed.Store(&next)
+	m.pendingSince.Store(nil)
+	wakeup.Signal(m.wake)
 	m.announced.Store(&peerpb.ScheduleMark{RosterVersion: next.RosterVersion, EntryCount: next.EntryCount, Hash: m.computeHash(next.RosterVersion, m.last)})
 	wakeup.Signal(f.heads.changed)
 	f.progress.Notify()
@@ -153,6 +160,11 @@ func (m *marks) recordHead(node network.Identity, head *peerpb.ScheduleHead) {
 // run adopts the registry nodes' marks. It is a task because a comparison may read the disk.
 func (m *marks) run(ctx context.Context) error {
 	for {
+		m.mutex.Lock()
+		if !m.confirmed.Load().Covers(m.follower.GetHead()) {
+			m.pendingSince.CompareAndSwap(nil, new(time.Now()))
+		}
+		m.mutex.Unlock()
 		select {
 		case <-ctx.Done():
 			return nil
@@ -172,6 +184,26 @@ func (m *marks) run(ctx context.Context) error {
 				m.raise(head.GetConfirmed().GetRosterVersion(), head.GetConfirmed().GetEntryCount())
 			}
 		}
+	}
+}
+
+// isOverdue reports whether a confirmation has been missing for so long that a client should not wait for it.
+func (m *marks) isOverdue() bool {
+	since := m.pendingSince.Load()
+	return since != nil && time.Since(*since) > lookupTimeout
+}
+
+func (m *marks) fillStatus(status *tuvalov1.NodeStatus) {
+	const advice = "check the keypers and their links to the registry"
+	confirmed, served := m.confirmed.Load(), m.follower.GetConfirmedSchedule()
+	if !m.isOverdue() {
+		return
+	}
+	if confirmed.EntryCount < m.follower.GetEntryCount() {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the rounds after %d are not confirmed, and take no bids; %s", confirmed.LastRound, advice))
+	}
+	if version := served.getRosterVersion(); version < m.follower.GetChain().GetLatestRoster().Version {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("roster version %d is not confirmed; %s", version+1, advice))
 	}
 }
 

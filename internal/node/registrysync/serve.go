@@ -99,11 +99,12 @@ func (s scheduleService) GetRosterChanges(
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm that the roster is current: %w", err))
 		}
 	}
-	confirmed, latest := s.follower.GetConfirmedSchedule(), s.follower.GetChain().GetLatestRoster().Version
-	// An empty response tells the client that it has every roster.
-	err := confirmed.waitUntil(ctx, func() bool { return latest <= version || confirmed.getRosterVersion() > version })
-	if err != nil && request.Msg.GetRequireCurrent() {
-		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("roster version %d: %w", latest, err))
+	confirmed := s.follower.GetConfirmedSchedule()
+	if version < s.follower.GetChain().GetLatestRoster().Version {
+		// An empty response tells the client that it has every roster.
+		if err := confirmed.WaitForRoster(ctx, version+1); err != nil && request.Msg.GetRequireCurrent() {
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
 	}
 	return connect.NewResponse(&tuvalov1.GetRosterChangesResponse{Changes: confirmed.encodeChangesAfter(version)}), nil
 }

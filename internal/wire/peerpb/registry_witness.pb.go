@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A keyper answers once it has synced all of this, and a current registry node once it has it in memory. The response is empty.
+// A keyper answers once it has synced all of this, and a registry node once it has it in memory.
 type ScheduleCopyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver fetches what it lacks of it.
@@ -78,6 +78,59 @@ func (x *ScheduleCopyRequest) GetProposal() *RegistryProposal {
 	return nil
 }
 
+// Only a registry node sets these fields, from before it has compared the request with its own copy.
+type ScheduleCopyResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	IsCurrent       bool                   `protobuf:"varint,1,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	IsMinimumLifted bool                   `protobuf:"varint,2,opt,name=is_minimum_lifted,json=isMinimumLifted,proto3" json:"is_minimum_lifted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ScheduleCopyResponse) Reset() {
+	*x = ScheduleCopyResponse{}
+	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleCopyResponse) ProtoMessage() {}
+
+func (x *ScheduleCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleCopyResponse.ProtoReflect.Descriptor instead.
+func (*ScheduleCopyResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_registry_witness_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ScheduleCopyResponse) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
+}
+
+func (x *ScheduleCopyResponse) GetIsMinimumLifted() bool {
+	if x != nil {
+		return x.IsMinimumLifted
+	}
+	return false
+}
+
 // The response is a RegistryProposal that has none of these digests, or an empty one.
 type ProposalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -88,7 +141,7 @@ type ProposalRequest struct {
 
 func (x *ProposalRequest) Reset() {
 	*x = ProposalRequest{}
-	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +153,7 @@ func (x *ProposalRequest) String() string {
 func (*ProposalRequest) ProtoMessage() {}
 
 func (x *ProposalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +166,7 @@ func (x *ProposalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalRequest.ProtoReflect.Descriptor instead.
 func (*ProposalRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_registry_witness_proto_rawDescGZIP(), []int{1}
+	return file_tuvalo_peer_v1_registry_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProposalRequest) GetKnownDigests() [][]byte {
@@ -137,7 +190,7 @@ type RegistryRecord struct {
 
 func (x *RegistryRecord) Reset() {
 	*x = RegistryRecord{}
-	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +202,7 @@ func (x *RegistryRecord) String() string {
 func (*RegistryRecord) ProtoMessage() {}
 
 func (x *RegistryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_registry_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +215,7 @@ func (x *RegistryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRecord.ProtoReflect.Descriptor instead.
 func (*RegistryRecord) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_registry_witness_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_registry_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RegistryRecord) GetTerm() uint64 {
@@ -193,7 +246,11 @@ const file_tuvalo_peer_v1_registry_witness_proto_rawDesc = "" +
 	"%tuvalo/peer/v1/registry_witness.proto\x12\x0etuvalo.peer.v1\x1a\x1atuvalo/peer/v1/board.proto\x1a\x1dtuvalo/peer/v1/schedule.proto\"\x85\x01\n" +
 	"\x13ScheduleCopyRequest\x120\n" +
 	"\x04head\x18\x01 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleHeadR\x04head\x12<\n" +
-	"\bproposal\x18\x02 \x01(\v2 .tuvalo.peer.v1.RegistryProposalR\bproposal\"6\n" +
+	"\bproposal\x18\x02 \x01(\v2 .tuvalo.peer.v1.RegistryProposalR\bproposal\"a\n" +
+	"\x14ScheduleCopyResponse\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x01 \x01(\bR\tisCurrent\x12*\n" +
+	"\x11is_minimum_lifted\x18\x02 \x01(\bR\x0fisMinimumLifted\"6\n" +
 	"\x0fProposalRequest\x12#\n" +
 	"\rknown_digests\x18\x01 \x03(\fR\fknownDigests\"~\n" +
 	"\x0eRegistryRecord\x12\x12\n" +
@@ -213,17 +270,18 @@ func file_tuvalo_peer_v1_registry_witness_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_registry_witness_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_registry_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tuvalo_peer_v1_registry_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tuvalo_peer_v1_registry_witness_proto_goTypes = []any{
-	(*ScheduleCopyRequest)(nil), // 0: tuvalo.peer.v1.ScheduleCopyRequest
-	(*ProposalRequest)(nil),     // 1: tuvalo.peer.v1.ProposalRequest
-	(*RegistryRecord)(nil),      // 2: tuvalo.peer.v1.RegistryRecord
-	(*ScheduleHead)(nil),        // 3: tuvalo.peer.v1.ScheduleHead
-	(*RegistryProposal)(nil),    // 4: tuvalo.peer.v1.RegistryProposal
+	(*ScheduleCopyRequest)(nil),  // 0: tuvalo.peer.v1.ScheduleCopyRequest
+	(*ScheduleCopyResponse)(nil), // 1: tuvalo.peer.v1.ScheduleCopyResponse
+	(*ProposalRequest)(nil),      // 2: tuvalo.peer.v1.ProposalRequest
+	(*RegistryRecord)(nil),       // 3: tuvalo.peer.v1.RegistryRecord
+	(*ScheduleHead)(nil),         // 4: tuvalo.peer.v1.ScheduleHead
+	(*RegistryProposal)(nil),     // 5: tuvalo.peer.v1.RegistryProposal
 }
 var file_tuvalo_peer_v1_registry_witness_proto_depIdxs = []int32{
-	3, // 0: tuvalo.peer.v1.ScheduleCopyRequest.head:type_name -> tuvalo.peer.v1.ScheduleHead
-	4, // 1: tuvalo.peer.v1.ScheduleCopyRequest.proposal:type_name -> tuvalo.peer.v1.RegistryProposal
+	4, // 0: tuvalo.peer.v1.ScheduleCopyRequest.head:type_name -> tuvalo.peer.v1.ScheduleHead
+	5, // 1: tuvalo.peer.v1.ScheduleCopyRequest.proposal:type_name -> tuvalo.peer.v1.RegistryProposal
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -244,7 +302,7 @@ func file_tuvalo_peer_v1_registry_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_registry_witness_proto_rawDesc), len(file_tuvalo_peer_v1_registry_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
