@@ -1,10 +1,12 @@
 package nodesim
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 )
 
@@ -32,6 +34,7 @@ var actions = []action{
 	{name: "partition", weight: 5, run: (*simulation).partitionNetwork},
 	{name: "slow link", weight: 2, run: (*simulation).slowLinks},
 	{name: "lossy link", weight: 2, run: (*simulation).dropPackets},
+	{name: "dropped connections", weight: 2, run: (*simulation).dropConnections},
 	{name: "slow disk", weight: 2, run: (*simulation).slowDisks},
 	{name: "full disk", weight: 2, run: (*simulation).fillDisks},
 	{name: "damage", weight: 3, run: (*simulation).damageMinority, losesData: true},
@@ -40,6 +43,9 @@ var actions = []action{
 	{name: "lost minority", weight: 3, run: (*simulation).loseMinority, losesData: true},
 	{name: "lost majority", weight: 3, run: (*simulation).loseMajority, losesData: true, mayRecover: true},
 	{name: restoreOfBothGroups, weight: 1, run: (*simulation).restoreBothGroups, losesData: true, mayRecover: true},
+	{name: "overlapping power loss", weight: 2, run: (*simulation).cutPowerOfHolders},
+	{name: "rollback", weight: 3, run: (*simulation).rollBackMajority, losesData: true, mayRecover: true},
+	{name: restoreOfBothGroups, weight: 2, run: (*simulation).rollBackBothGroups, losesData: true, mayRecover: true},
 
 	{name: "node replacement", weight: 3, run: (*simulation).replaceNode},
 	{name: "new market", weight: 1, run: (*simulation).addMarket},
@@ -60,6 +66,10 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 	for _, selected := range append([]*group{s.cluster.registry}, s.cluster.markets...) {
 		go s.followAdvice(selected)
 	}
+	go s.watchSchedule()
+	for _, watch := range []func(context.Context, *client.Client, *client.Exchange) error{s.watchApprovals, s.watchSecrecy, s.watchTokens} {
+		go func() { s.requireProgress(s.useMarket(s.cluster.markets[0], watch)) }()
+	}
 	var steps sync.WaitGroup
 	for _, planned := range s.plan.steps {
 		steps.Go(func() {
@@ -76,6 +86,9 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 // drawTargets returns a leader, one member, a minority, a majority or all of one group, or members of all groups.
 func (s *simulation) drawTargets(current *step) machines {
 	random := current.random
+	if current.targets != nil {
+		return current.targets
+	}
 	if source := current.source; source != nil {
 		return drawElement(random, machines{source}, machines{source}, source.group.listMembers())
 	}

@@ -44,6 +44,8 @@ type step struct {
 	// waitsForEvent delays the step until a node, the source, has logged an event.
 	waitsForEvent bool
 	source        *machine
+	// targets, unless it is nil, replaces the drawn targets.
+	targets machines
 	// random supplies the step's choices.
 	random *rand.Rand
 }

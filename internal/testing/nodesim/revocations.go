@@ -68,7 +68,7 @@ func (s *simulation) revokeTrader(current *step) {
 			if err := exchange.EnrollTraders(ctx, client.Trader{Identity: network.GetIdentity(trader)}); err != nil {
 				return err
 			}
-			sealed, err := gateways.sealBid(ctx, connection, trader)
+			sealed, err := gateways.sealBid(ctx, connection, trader, accessLeadTime)
 			if err == nil {
 				_, err = connection.Submit(ctx, sealed)
 			}
@@ -82,16 +82,21 @@ func (s *simulation) revokeTrader(current *step) {
 			return fmt.Errorf("revoke a trader: %w", err)
 		}
 		s.printEvent("operator: the %s have revoked a trader", gateways.name)
-		s.watchRevocation(ctx, connection, gateways, "revoked_trader_admitted", newTraderProbe(gateways, trader))
+		token, err := exchange.IssueToken(30 * time.Minute)
+		if err != nil {
+			return err
+		}
+		probe := s.addLateEnrolment(newTraderProbe(gateways, trader), token, network.GetIdentity(trader))
+		s.watchRevocation(ctx, connection, gateways, "revoked_trader_admitted", probe)
 		return nil
 	}))
 }
 
 // sealBid also adds the bid to the history, where it explains the marks around its round.
-func (g *group) sealBid(ctx context.Context, connection *client.Client, trader ed25519.PrivateKey) (*bid.Sealed, error) {
+func (g *group) sealBid(ctx context.Context, connection *client.Client, trader ed25519.PrivateKey, leadTime time.Duration) (*bid.Sealed, error) {
 	record := checker.Bid{
 		Trader: network.GetIdentity(trader), ID: bid.NewID(), PayloadHash: sha256.Sum256(nil), SentAt: checker.Now(),
-		Round: connection.GetChain().Genesis.GetDueRound(time.Now().Add(accessLeadTime)),
+		Round: connection.GetChain().Genesis.GetDueRound(time.Now().Add(leadTime)),
 	}
 	encapsulation, err := connection.Prepare(ctx, trader, record.Round)
 	if err != nil {
@@ -103,7 +108,7 @@ func (g *group) sealBid(ctx context.Context, connection *client.Client, trader e
 
 func newTraderProbe(gateways *group, trader ed25519.PrivateKey) accessProbe {
 	return func(ctx context.Context, connection *client.Client, direct *http.Client, url string) (bool, error) {
-		sealed, err := gateways.sealBid(ctx, connection, trader)
+		sealed, err := gateways.sealBid(ctx, connection, trader, accessLeadTime)
 		if err != nil {
 			return false, err
 		}
@@ -126,7 +131,7 @@ func (s *simulation) revokeCredential(current *step) {
 		var issued client.Credential
 		var holder *client.Exchange
 		if err := retryUntilDone(ctx, func() (err error) {
-			if issued, err = connection.IssueCredential(ctx, s.cluster.exchangeKey, "delegate", time.Hour, client.ScopeManageTraders); err != nil {
+			if issued, err = connection.IssueCredential(ctx, s.cluster.exchangeKey, "delegate", time.Hour, client.ScopeManageTraders, client.ScopeReadBids); err != nil {
 				return err
 			}
 			if holder, err = connection.NewExchangeWithCredential(issued); err == nil {
@@ -146,7 +151,8 @@ func (s *simulation) revokeCredential(current *step) {
 			return fmt.Errorf("revoke a credential: %w", err)
 		}
 		s.printEvent("operator: the %s have revoked a credential", gateways.name)
-		s.watchRevocation(ctx, connection, gateways, "revoked_credential_accepted", newCredentialProbe(token))
+		firstRound := s.cluster.genesis.GetDueRound(s.healsAt.Add(-healingOffset))
+		s.watchRevocation(ctx, connection, gateways, "revoked_credential_accepted", addRead(newCredentialProbe(token), token, firstRound))
 		return nil
 	}))
 }

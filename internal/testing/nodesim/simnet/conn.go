@@ -64,7 +64,7 @@ type conn struct {
 	peer           *conn
 	reader, writer waiter
 
-	isClosed bool
+	isClosed, isDropped bool
 	// unsent holds the segments that wait for the end of a partition.
 	unsent []segment
 	// received holds the peer's segments, including those in flight. A segment also waits for those before it.
@@ -98,7 +98,7 @@ func hasPassed(instant time.Time) bool { return !instant.IsZero() && !instant.Af
 func (c *conn) transmitSegments(delay time.Duration) {
 	network, target := c.host.network, c.peer.host
 	link := network.getLink(c.host, target)
-	if link.IsBlocked || len(c.unsent) == 0 {
+	if link.IsBlocked || c.isDropped || len(c.unsent) == 0 {
 		return
 	}
 	segments := c.unsent
