@@ -32,6 +32,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [dkg-timing](dkg-timing.md) | When a DKG runs, and its timeouts | |
 | [schedule-cache](schedule-cache.md) | How nodes store the schedule | |
 | [retirement](retirement.md) | A removed keyper that misses its retirement | |
+| [registry-witness](registry-witness.md) | What a client may see before the keypers have stored it | |
 
 ## Release
 
@@ -62,10 +63,11 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | Page | Subject | Superseded |
 |---|---|---|
 | [anchors](anchors.md) | Fitting an anchor into 200 ms, and its clock rule | |
-| [lost-anchors](lost-anchors.md) | Keeping an anchor that a client has seen | |
+| [lost-anchors](lost-anchors.md) | Keeping an anchor that a client has seen | In part: searches and marks, by [undecided-rounds](undecided-rounds.md) |
 | [opening-time](opening-time.md) | Which time a keyper attests | |
 | [evidence-formats](evidence-formats.md) | What a trader or a regulator saves | |
 | [checking-every-field](checking-every-field.md) | Verifying every field of saved evidence | |
+| [undecided-rounds](undecided-rounds.md) | A third state, signed denials, and when a restarted node may give one | |
 
 ## Opening
 
@@ -107,7 +109,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [replication-pacing](replication-pacing.md) | What a commit costs | |
 | [compact-appends](compact-appends.md) | Compact appends or partitioned groups | |
 | [replica-parts](replica-parts.md) | Dividing the replica into parts that own their state | |
-| [format-activation](format-activation.md) | Wire levels, group formats and group-wide settings | In part: wire level 1 is removed |
+| [format-activation](format-activation.md) | Wire levels, group formats and group-wide settings | In part: wire levels 1 to 3 are removed |
 
 ## Links
 
@@ -126,6 +128,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [archive-salvage](archive-salvage.md) | An archive segment without a whole copy | |
 | [replication-catch-up](replication-catch-up.md) | Incremental snapshots from a change log | **Entirely**, by [backfill](backfill.md) |
 | [transfer-between-regions](transfer-between-regions.md) | Large snapshots over several connections | **Entirely**, by [backfill](backfill.md) |
+| [verified-repair](verified-repair.md) | Repair serves only what it can verify | |
 
 ## Generations
 
@@ -156,6 +159,8 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [stream-cursor](stream-cursor.md) | A cursor that is never ahead of its output | |
 | [credentials](credentials.md) | Delegating and replacing the exchange's key | |
 | [drand-chain-index](drand-chain-index.md) | Finding an epoch from a drand chain hash | |
+| [node-transport](node-transport.md) | The TypeScript SDK's connections in Node | |
+| [send-margin](send-margin.md) | How long before its trigger time a client stops sending a bid | |
 
 ## Operations
 
@@ -202,6 +207,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [upgrade-check](upgrade-check.md) | A rolling upgrade from the first version to the second | |
 | [second-upgrade-check](second-upgrade-check.md) | The same from the second version, and one run of every fault scenario | |
 | [final-fault-check](final-fault-check.md) | The promises under faults, and the upgrade, on one commit | |
+| [recorded-facts-check](recorded-facts-check.md) | Anchor states, verified repair and credentials, on real processes | |
 
 ## Measurements
 
@@ -238,6 +244,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A TypeScript client with an expired trigger report missed its round](bugs/burst-after-an-expired-report.md)
 - [Commands reported a change as failed that had taken effect, and the reverse](bugs/changes-reported-as-failed.md)
 - [The checker had no rules for recoveries](bugs/checker-had-no-recovery-rules.md)
+- [Each TCP health check logged a warning](bugs/clients-flood-the-log.md)
 - [A client could not connect once the founders' URLs were gone](bugs/clients-without-founders.md)
 - [`committee status` announced a takeover too early, and failed before the first release](bugs/committee-status.md)
 - [Two concurrent recoveries erased a market's history](bugs/concurrent-recoveries.md)
@@ -245,17 +252,20 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The cursor passed rounds that were still in a pipe](bugs/cursor-into-a-pipe.md)
 - [The cutoff margin was unreadable in a keyper outage](bugs/cutoff-margin-in-an-outage.md)
 - [A group waits for good if all its replicas are damaged at different indexes](bugs/damage-at-different-indexes.md)
-- [A rolled-back gateway with a damaged state blocks its market's recovery](bugs/damaged-rolled-back-gateway.md)
+- [A rolled-back gateway with a damaged state blocked its market's recovery](bugs/damaged-rolled-back-gateway.md)
 - [A damaged old schedule entry was never repaired](bugs/damaged-schedule-entry-stays.md)
 - [A gateway kept commands that restored voters had forgotten](bugs/divergence-after-a-restore.md)
 - [`/drand` told a client to wait for a round of another chain](bugs/drand-too-early-for-another-chain.md)
 - [The SDKs kept waiting on silently dropped connections](bugs/dropped-client-connections.md)
 - [Silently dropped peer connections were replaced late or never](bugs/dropped-peer-connections.md)
 - [Equal packet loss on all links replaces a healthy leader](bugs/equal-loss-replaces-a-healthy-leader.md)
+- [A market's settlement stalled while the default market was down](bugs/export-stalled-the-stream.md)
+- [An export replaced other evidence](bugs/exports-replaced-evidence.md)
 - [A gateway that restarted on a full disk logged expired rounds as damaged](bugs/false-damage-on-a-full-disk.md)
 - [A fast clock caused false warnings of overdue rounds](bugs/false-overdue-warnings.md)
 - [Refusals named a false cause](bugs/false-refusal-causes.md)
 - [A fast local clock selected the wrong round and ended waits early](bugs/fast-client-clock.md)
+- [Nodes learned a roster 3.4 s late if its first announcer lost power](bugs/fetch-from-the-first-announcer.md)
 - [The first named market was accepted while old keypers served](bugs/first-market-with-old-keypers.md)
 - [Round 1 was never anchored](bugs/first-round-unanchored.md)
 - [A replaced root key changed traders through a gateway that was behind](bugs/former-root-key.md)
@@ -265,14 +275,17 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A gateway could exit just after its start on a full disk](bugs/gateway-exits-at-a-start-on-a-full-disk.md)
 - [A gateway was ready while far behind or without the registry](bugs/gateways-ready-while-behind.md)
 - [The Go SDK repeated an unanswered bid after its key](bugs/go-bid-repeated-after-its-key.md)
+- [Peers ignored a rebooted node for up to 10 s](bugs/handshake-with-a-rebooted-peer.md)
+- [The overload detector took GOMAXPROCS for the CPU quota](bugs/headroom-ignores-the-cpu-quota.md)
 - [Streams and proofs hid anchors and marks](bugs/hidden-anchors-and-marks.md)
 - [In Node 26, the TypeScript SDK kept dropped connections, and froze its process](bugs/http2-in-node.md)
-- [A Node trader's queries for the current round overloaded it in an outage](bugs/round-queries-overload-node.md)
 - [One voter with a hung disk kept four restarted ones from electing a leader](bugs/hung-voter-blocks-elections.md)
 - [A power loss during the creation of keys left a directory that never started](bugs/interrupted-key-creation.md)
 - [A keyper's new address took effect at the commit](bugs/keyper-address-change.md)
 - [A restored registry could miss what the gateways had told the keypers](bugs/keyper-omits-gateway-records.md)
+- [A released round did not open while the keypers were cut off from the gateways](bugs/keypers-cut-off-from-the-gateways.md)
 - [A lagging gateway did not catch up while the load exceeded one connection](bugs/lagging-gateway-under-load.md)
+- [A round opened as unanchored, and had an anchor afterwards](bugs/late-countersignatures.md)
 - [A late enrolment undid a revocation](bugs/late-enrolment.md)
 - [Rounds are late after a deep drop in link speed, and in a backlog with selective liars](bugs/late-rounds-after-drops-and-with-liars.md)
 - [A leader whose links lost packets kept leading](bugs/leader-with-lossy-links.md)
@@ -288,6 +301,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A round without a whole copy could stop all bids](bugs/lost-round-stops-bids.md)
 - [A market whose disk reserve was used up waited for good](bugs/market-without-disk-reserve.md)
 - [A recovery after a simultaneous restart of the registry marks every scheduled round (open)](bugs/marks-after-a-registry-restart.md)
+- [Metrics and the status waited for a repair or a disk](bugs/metrics-wait-for-a-disk.md)
 - [A change with a misspelt JSON field succeeded](bugs/misspelt-json-field.md)
 - [A stopped market got no advice if its only data was from before two replacements](bugs/no-advice-after-replacements.md)
 - [The key never changed while the registry's leader reached too few keypers](bugs/no-key-change-below-the-threshold.md)
@@ -303,6 +317,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A named market could fail every large request for proofs](bugs/proof-batches-on-slow-links.md)
 - [A recovery changes the signers of a proof that no survivor holds (no fix exists)](bugs/proofs-after-a-recovery.md)
 - [Node 26 could not use a TLS proxy at an IP address](bugs/proxy-address-as-server-name.md)
+- [A proxy's JSON error counted as a node's answer](bugs/proxy-errors.md)
 - [The tests did not run under the race detector](bugs/race-detector.md)
 - [Brief read errors erased witness files and hid old releases](bugs/read-errors-outside-the-replicas.md)
 - [A cut-off gateway served revoked credentials and unmarked rounds](bugs/reads-at-a-cut-off-gateway.md)
@@ -312,18 +327,21 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A recovery succeeded although a settled round was lost](bugs/recovery-misses-latent-damage.md)
 - [A bid that was refused as too late was stored after a recovery](bugs/recovery-reopens-closed-rounds.md)
 - [A recovery dropped every bid although a replaced voter held them](bugs/recovery-without-a-replaced-voter.md)
-- [Recoveries lost the data of removed nodes, or waited for them without end](bugs/removed-nodes-in-a-recovery.md)
 - [Refused credentials were missing from the log](bugs/refusals-missing-from-the-log.md)
 - [A refused bid was in its round after a recovery from a deposed leader](bugs/refused-bid-returns-from-a-deposed-leader.md)
 - [After a refused second start, `store verify` passed a cut log](bugs/refused-start-disables-verify.md)
+- [A registry node never rejoined a majority that was restored to before a recovery](bugs/registry-restored-to-before-a-recovery.md)
 - [A registry node with a full disk could not start](bugs/registry-start-on-a-full-disk.md)
 - [A restarted node served releases beyond a gap](bugs/releases-beyond-a-gap.md)
 - [A reload installed a certificate that no client accepts](bugs/reload-installs-unusable-certificate.md)
 - [A replaced gateway was retired while it still voted](bugs/removed-gateway-retired-early.md)
 - [A removed gateway could stop its market through the registry](bugs/removed-gateway-stops-its-market.md)
+- [Recoveries lost the data of removed nodes, or waited for them without end](bugs/removed-nodes-in-a-recovery.md)
+- [A removed registry node and one restored disk overwrote the intact member](bugs/removed-voter-and-restored-disk.md)
 - [Repair and salvage gave up data that had an intact copy](bugs/repair-gives-up-intact-data.md)
+- [A repeated salvage declared later, intact rounds lost](bugs/repeated-salvage-loses-later-rounds.md)
 - [An enrolment reordered the bids of one request](bugs/request-reordered-by-enrolment.md)
-- [A group stopped if one member restarted while two were down (open for the registry)](bugs/restart-while-two-are-down.md)
+- [A group stopped if one member restarted while two were down](bugs/restart-while-two-are-down.md)
 - [A restarting node was reported as running but not diallable](bugs/restarting-peer-called-undiallable.md)
 - [A restore from recent copies lost acknowledged bids without a mark](bugs/restore-from-recent-copies.md)
 - [A restore of both groups went undetected if the keypers were silent or had restarted](bugs/restore-of-both-groups.md)
@@ -334,10 +352,10 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [`credential revoke` went to the wrong market](bugs/revocation-in-the-wrong-market.md)
 - [Lost registry disks let a recovery enrol a revoked trader again](bugs/revocation-lost-at-one-registry-node.md)
 - [A recovery revived a trader whose revocation the registry had lost, and timed out with many revocations](bugs/revocations-beyond-the-registrys-copy.md)
+- [A Node trader's queries for the current round overloaded it in an outage](bugs/round-queries-overload-node.md)
 - [One seed of the history test read a round without an applied bid](bugs/round-read-without-an-applied-bid.md)
 - [A restore from very recent copies could change a round that had been served](bugs/round-served-before-the-registry-knew.md)
 - [A salvage made empty rounds unreadable, although their anchors showed them empty](bugs/salvage-loses-empty-rounds.md)
-- [A repeated salvage declared later, intact rounds lost](bugs/repeated-salvage-loses-later-rounds.md)
 - [A salvage lost rounds whose bids existed](bugs/salvage-loses-rounds.md)
 - [A salvage could lose an anchor without a mark](bugs/salvage-misses-late-anchors.md)
 - [Read errors made gateways overwrite intact history](bugs/salvage-over-read-errors.md)
@@ -347,14 +365,18 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A trader exceeded its rate after a stall](bugs/second-burst-after-a-stall.md)
 - [A trader list took any second column for the rate](bugs/second-column-taken-for-the-rate.md)
 - [Liars stretched a ten-minute backlog beyond 3 s](bugs/selective-liars.md)
+- [A round got a late opening time from the clock query of the round before](bugs/serial-clock-queries.md)
+- [A slow or partly dead DNS kept restarted nodes out](bugs/slow-dns-keeps-nodes-out.md)
 - [Stale nodes made a client deny a market or a scheduled round](bugs/stale-nodes-denied-markets-and-rounds.md)
 - [`+N` and `latest` selected a closed or old round](bugs/stale-relative-rounds.md)
 - [The registry's record kept a market's former voters](bugs/stale-voters-in-the-record.md)
+- [Rounds opened late because the client's pairings starved](bugs/starved-pairings.md)
 - [A stopped group had no way on](bugs/stopped-group-without-a-way-on.md)
 - [`store verify` gave wrong verdicts](bugs/store-verify-verdicts.md)
 - [Clients called a stored bid refused](bugs/stored-bids-called-refused.md)
 - [A stream ended on SIGHUP under nohup](bugs/stream-ended-under-nohup.md)
 - [A stream that was behind hung once its credential had ended](bugs/stream-hung-after-its-credential.md)
+- [A stream that started before the first round, or in an outage, skipped rounds](bugs/stream-started-in-an-outage.md)
 - [Bulk submissions livelocked on a slow uplink, and a large bid blocked small ones](bugs/submissions-on-a-slow-uplink.md)
 - [The runbook's replacement put a named market's new gateway into the default market](bugs/successor-in-the-wrong-market.md)
 - [A recovery set a survivor's files aside before it had new ones](bugs/survivor-set-aside-early.md)
@@ -366,14 +388,12 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [After `declare-lost`, two of five gateways acknowledged bids](bugs/two-copies-after-declare-lost.md)
 - [A gateway and a trader could choose a bid's price after the key was out](bugs/two-outcomes-of-a-bid.md)
 - [Two restored registry disks can lose acknowledged commands](bugs/two-restored-registry-disks.md)
-- [A removed registry node and one restored disk overwrote the intact member](bugs/removed-voter-and-restored-disk.md)
+- [A recovery asked for the start of a removed gateway that was running](bugs/unapplied-entries-of-a-removed-gateway.md)
 - [An added gateway with an empty disk answered 404](bugs/unassigned-gateway-answers-404.md)
 - [Gateways used descriptors and memory without a bound](bugs/unbounded-gateway-resources.md)
-- [A recovery asked for the start of a removed gateway that was running](bugs/unapplied-entries-of-a-removed-gateway.md)
 - [An unknown drand chain hash read the whole schedule](bugs/unknown-drand-chain.md)
 - [One unreadable bid failed the ID lookup of its whole batch](bugs/unreadable-bid-fails-its-batch.md)
 - [An anchor could disappear in a crash of every node](bugs/unsaved-countersignatures.md)
-- [A round opened as unanchored, and had an anchor afterwards](bugs/late-countersignatures.md)
 - [Waiting calls outlived their token and their credential](bugs/waiting-calls-outlive-their-token.md)
 - [An idle gateway shed most of one request of large bids](bugs/window-never-grows-for-large-bids.md)
 - [A wiped successor of a dead registry node did not tick](bugs/wiped-registry-successor.md)
