@@ -27,14 +27,18 @@ cannot remember it. A restarted node's disk looks the same whether it was down o
 | A majority seals the round and refuses later copies | It decides at once with two nodes down, but a paused signer may hold a fourth signature, so an anchor can still exist |
 | Ask every node for a copy, and trust a majority's disks | Built as a mutation. With the registry restored and the anchor lost in a crash, it denies an anchor that a client holds: `TestRestoredRegistryDoesNotDenyAnAnchorThatACrashHasLost` fails |
 | The same, but three nodes must have been running | Safe, but every round of an outage of the whole registry stays undecided |
-| **The same, or else a gateway must have been running since before the close** | Chosen |
+| The same, or else a gateway must have been running since before the close, and have no anchor | Built, and wrong; see below |
+| **The same, or else a gateway must have seen the round close after its trigger, or after the inquirer's start** | Chosen |
 
 The gateway's word is only a further condition. It cannot cause a denial while any registry node has the signature, so the gateways still decide nothing.
-After a crash of everything, the new leader closes the backlog itself, and so it can vouch for those rounds.
+A late close names its proposer's trigger in an extra item of the command, which the previous version applies alike. So every gateway learns which rounds were never offered in time.
 
-**What remains.** The gateway's part rests on its having received no anchor. A false denial therefore takes all of these: every registry disk that had the signature, which is a majority, is lost or restored, three disks
-look intact, and there is a running gateway that got neither the signatures nor a commit. Accepting only rounds that the leader closed after their trigger would close that gap.
-It would leave the one or two rounds before every outage of the registry undecided for good, and was not built. A client's copy prevails in that case too.
+**The wrong version.** It inferred from a gateway's silence. We knew that, and took the case for too narrow, because it decided every round of an outage.
+A model that tested the change reproduced it on real processes within 20 minutes: the registry's packets to the gateways are dropped, a client fetches the anchor from the registry, and the whole registry is restored.
+Three nodes then denied a round that they had signed. `TestRestoredRegistryDoesNotDenyARoundThatARunningGatewayHasMissed` failed before the second version.
+
+**What that costs.** That run looks to every node like a crash just before the offer arrived. So a round that had closed when a registry majority stopped stays undecided for good,
+and so can one whose cutoff precedes the restart. The same holds for the rounds of an outage of two nodes, if a third restarts before they return.
 
 One lying node and one honest non-signer can also make both an anchor and two denials. Demanding four denials would prevent that, but a round with two or three signers could then never be decided.
 The SDKs therefore ask the registry even if the gateway sends denials, and an anchor prevails.
@@ -77,8 +81,8 @@ One devnet was upgraded node by node, and then had two registry nodes killed and
 ## Wrong guesses
 
 - The checker first excused an undecided round only if the gateways had stopped within 3 s of the registry's return. Two of six runs with a random fault every 8 s, on overloaded cores, broke that rule.
-  Both had a crash of both groups a few seconds after an earlier outage, probably before its rounds were decided. The rule is now the design's own condition: both groups have stopped since the close, and no answer was ever final.
-- Recording on disk which rounds a node was running through would decide most of those rounds. It assumes that no copy arrives later than some bound, which a partition violates, so it was left out.
+  Both had a crash of both groups a few seconds after an earlier outage, probably before its rounds were decided. The rule is now the design's own condition: a registry majority has restarted since, no running gateway saw a late close, and no answer was ever final.
+- Recording on disk which rounds a node was running through would decide the older ones of those rounds. It is sound only if the node also refuses every later copy of them, and was not built.
 - Every gateway first retried all undecided rounds once a minute. By calculation, a day with two nodes down would have cost each 4,000 verifications a second. Retries are now limited to 250 rounds a second.
 - A call about an old undecided round waited 250 ms at a gateway without a trigger, which made the tests of old data formats 35 times slower.
 

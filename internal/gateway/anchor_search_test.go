@@ -206,16 +206,21 @@ func TestAnchorThatNoGatewayFetchesFor4096RoundsIsKept(t *testing.T) {
 	n.waitForAnchorStatus(n.gateways[0], round, statusAnchored)
 }
 
-// hideAnchor returns a round whose countersignatures every registry node has served to a client, and that the gateway
-// could not fetch for roundCount rounds. It then restarts the registry nodes, the first one without its countersignatures.
-func (n *fixture) hideAnchor(roundCount network.Round) (round network.Round) {
-	registries := n.GetNodes(network.RoleRegistry)
-	for _, signer := range registries {
+// withholdCountersignatures cuts the first gateway off from them. A restart of a registry node lets it fetch from that node again.
+func (n *fixture) withholdCountersignatures() {
+	for _, signer := range n.GetNodes(network.RoleRegistry) {
 		signer.Server.Runtime.Mesh.HandleCall(transport.KindFetchCountersignatures, func(context.Context, network.Identity, []byte) ([]byte, error) {
 			return nil, errors.New("refused")
 		})
 	}
 	n.gateways[0].Server.Runtime.Mesh.Handle(transport.KindCountersignature, func(network.Identity, []byte) {})
+}
+
+// hideAnchor returns a round whose countersignatures every registry node has served to a client, and that the gateway
+// could not fetch for roundCount rounds. It then restarts the registry nodes, the first one without its countersignatures.
+func (n *fixture) hideAnchor(roundCount network.Round) (round network.Round) {
+	registries := n.GetNodes(network.RoleRegistry)
+	n.withholdCountersignatures()
 	firstRound := n.Genesis.GetDueRound(time.Now().Add(anchor.Window)) + 1
 	wait.Until(n.t, wait.NewCheck("a countersigned round", func() bool {
 		round = n.Genesis.GetDueRound(time.Now())

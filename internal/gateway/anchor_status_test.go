@@ -1,11 +1,11 @@
 package gateway_test
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,7 +88,7 @@ func TestRoundIsUndecidedUntilTwoAbsentRegistryNodesDenyIt(t *testing.T) {
 	require.Equal(t, proof.Undecided, requireValue(n.exchange.OpenRound(n.ctx, round))(t).AnchorStatus)
 	require.Equal(t, statusUndecided, n.fetchSummary(gateway, round).GetAnchorStatus())
 
-	// The restarted gateway cannot vouch for the round, so only the three running nodes can.
+	// The restarted gateway must find the round in its log.
 	gateway.Stop()
 	gateway.Start()
 	registries[0].Start()
@@ -130,8 +130,9 @@ func TestRoundsOfAnOutageAreDecidedAfterwards(t *testing.T) {
 			for _, gateway := range n.gateways {
 				n.waitForAnchorStatus(gateway, round, statusUnanchored)
 			}
-			if len(roles) > 1 {
-				first = round // No running process can vouch for a round that had just closed.
+			if slices.Contains(roles, network.RoleRegistry) {
+				// The earlier processes may have signed a round that closed just before their end or just after it.
+				first = n.Genesis.GetDueRound(time.Now().Add(network.DefaultCutoffMargin)) + 1
 			}
 			for last := n.openAnchoredRound().Round; first <= last; first++ {
 				wait.Until(t, wait.NewCheck("a final anchor status", func() bool { return n.fetchAnchorStatus(n.gateways[0], first) != statusUndecided }))
@@ -148,7 +149,7 @@ func TestFirstRoundsOfANetworkAreDecided(t *testing.T) {
 	wait.Until(t, wait.NewCheck("a final anchor status", func() bool { return n.fetchAnchorStatus(n.gateways[0], first) != statusUndecided }))
 }
 
-// A gateway asks the restored node to deny both a round that it has missed and one that it has signed.
+// A lying gateway asks the restored node to deny both a round that it has missed and one that it has signed.
 func TestRestoredRegistryNodeDoesNotDenyARoundThatItHasSigned(t *testing.T) {
 	t.Parallel()
 	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 3, GatewayCount: 1, EpochDuration: time.Hour})
@@ -164,7 +165,7 @@ func TestRestoredRegistryNodeDoesNotDenyARoundThatItHasSigned(t *testing.T) {
 	restored.Start()
 
 	rounds := []uint64{uint64(missedRound), uint64(signedRound)}
-	request := &peerpb.CountersignatureRequest{Rounds: rounds, ObservedRounds: rounds}
+	request := &peerpb.CountersignatureRequest{Rounds: rounds, CloseLeadsMs: map[uint64]uint32{rounds[0]: 0, rounds[1]: 0}}
 	fetch := transport.NewCall[peerpb.Countersignatures](n.gateways[0].Server.Runtime.Mesh, transport.KindFetchCountersignatures, request)
 	var denials [][]byte
 	wait.Until(t, wait.NewCheck("a denial", func() bool {
@@ -180,10 +181,7 @@ func TestGatewayThatLacksAnAnchorCallsItsRoundUndecidedUntilAClientSubmitsIt(t *
 	t.Parallel()
 	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 1, GatewayCount: 1})
 	gateway, signer := n.gateways[0], n.GetNodes(network.RoleRegistry)[0].Server.Runtime
-	gateway.Server.Runtime.Mesh.Handle(transport.KindCountersignature, func(network.Identity, []byte) {})
-	signer.Mesh.HandleCall(transport.KindFetchCountersignatures, func(context.Context, network.Identity, []byte) ([]byte, error) {
-		return nil, errors.New("refused")
-	})
+	n.withholdCountersignatures()
 	kept := n.openAnchoredRound()
 	require.Equal(t, statusUndecided, n.fetchSummary(gateway, kept.Round).GetAnchorStatus())
 	request := &tuvalov1.GetInclusionRequest{Round: uint64(kept.Round), BidHash: make([]byte, 32), IncludeAnchorStatus: true}
@@ -216,4 +214,26 @@ func TestLeaderAsksTheRegistryToKeepOnlyUndecidedAndFutureRounds(t *testing.T) {
 	wait.Until(t, wait.NewCheck("a report", func() bool { return report.Load() != nil }))
 	asked := roundset.CollectRounds([]network.Round{anchoredRound, undecidedRound, roundset.MaxRound})
 	require.Equal(t, asked[1:], report.Load().Intersect(asked))
+}
+
+// The gateway keeps running, but hears nothing of the round that a client has the anchor of.
+func TestRestoredRegistryDoesNotDenyARoundThatARunningGatewayHasMissed(t *testing.T) {
+	t.Parallel()
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 1, GatewayCount: 1, EpochDuration: time.Hour})
+	gateway, restored, backupPath := n.gateways[0], n.GetNodes(network.RoleRegistry)[0], t.TempDir()
+	n.openAnchoredRound()
+	n.openAnchoredRound()
+	restored.Stop()
+	require.NoError(t, os.CopyFS(backupPath, os.DirFS(getAnchorPath(restored))))
+	restored.Start()
+	n.withholdCountersignatures()
+	signedRound := n.openAnchoredRound().Round
+	restored.Stop()
+	require.NoError(t, errors.Join(os.RemoveAll(getAnchorPath(restored)), os.CopyFS(getAnchorPath(restored), os.DirFS(backupPath))))
+	missedRound := n.getUnsignedRound()
+	wait.Until(t, wait.NewCheck("the trigger time", func() bool { return n.Genesis.GetDueRound(time.Now()) >= missedRound }))
+	restored.Start()
+	n.waitForAnchorStatus(gateway, missedRound, statusUnanchored)
+	n.openAnchoredRound()
+	require.Equal(t, statusUndecided, n.fetchAnchorStatus(gateway, signedRound))
 }

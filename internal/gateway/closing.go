@@ -61,7 +61,12 @@ func (g *gateway) proposeClose(ctx context.Context, last network.Round) {
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
 	g.anchors.ObserveOpenRounds()
-	err := g.log.CloseRounds(ctx, last, g.findOpenedThrough())
+	var err error
+	if latest, _ := g.follower.GetTrigger(); latest.GetRound() > g.log.GetProgress().ClosedThrough && !g.group.IsRebuilding() {
+		err = g.log.CloseLateRounds(ctx, latest.GetRound(), last, g.findOpenedThrough())
+	} else {
+		err = g.log.CloseRounds(ctx, last, g.findOpenedThrough())
+	}
 	if err == nil {
 		err = g.log.WaitClosed(ctx, last)
 	}

@@ -75,13 +75,13 @@ func (q anchorQueries) serveFetch(ctx context.Context, from network.Identity, pa
 		}
 	}
 	if len(inquiry.GetRounds()) > 0 && isMarketKnown && !q.isFenced(from) {
-		q.denyRounds(marketID, q.findDeniableRounds(ctx, inquiry, request.GetObservedRounds()))
+		q.denyRounds(marketID, q.findDeniableRounds(ctx, inquiry, request.GetCloseLeadsMs()))
 	}
 	return proto.Marshal(response)
 }
 
 // findDeniableRounds runs an anchor.Inquiry for each round of request.
-func (q anchorQueries) findDeniableRounds(ctx context.Context, request *peerpb.InquiryRequest, observedRounds []uint64) roundset.Set {
+func (q anchorQueries) findDeniableRounds(ctx context.Context, request *peerpb.InquiryRequest, closeLeadsMs map[uint64]uint32) roundset.Set {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
 	defer cancel()
 	inquiries := map[int]anchor.Inquiry{}
@@ -91,8 +91,10 @@ func (q anchorQueries) findDeniableRounds(ctx context.Context, request *peerpb.I
 		if err != nil {
 			continue
 		}
+		leadMs, hasLead := closeLeadsMs[round]
 		inquiries[index] = anchor.Inquiry{
-			Roster: entry.Epoch.Roster, Answers: map[network.Identity]anchor.InquiryAnswer{}, IsObservedByGateway: slices.Contains(observedRounds, round),
+			Roster: entry.Epoch.Roster, Answers: map[network.Identity]anchor.InquiryAnswer{},
+			IsClosedTooLate: hasLead && q.isClosedTooLate(network.Round(round), time.Duration(leadMs)*time.Millisecond),
 		}
 		for _, member := range entry.Epoch.Roster.Registries {
 			if !slices.Contains(members, member.Identity) {

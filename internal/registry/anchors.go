@@ -87,6 +87,13 @@ func (s *anchorSigner) getFinishedRounds() roundset.Range {
 	return s.countersigner.GetFinishedRounds()
 }
 
+// isClosedTooLate reports whether no earlier process can have signed a round that closed at most lead before its trigger time.
+func (s *anchorSigner) isClosedTooLate(round network.Round, lead time.Duration) bool {
+	s.signMutex.Lock()
+	defer s.signMutex.Unlock()
+	return lead == 0 || s.countersigner.HadStarted(s.runtime.Chain.Genesis.GetTriggerTime(round).Add(-lead))
+}
+
 // isRecent reports whether round is within anchor.RecentDuration of the latest trigger, or the node has no trigger to tell by.
 func (s *anchorSigner) isRecent(round network.Round) bool {
 	latest, _ := s.follower.GetTrigger()

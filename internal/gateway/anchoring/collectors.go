@@ -64,8 +64,6 @@ type collectorTable struct {
 
 	mutex      sync.Mutex
 	collectors map[network.Round]*liveCollector
-	// assembled holds the rounds whose anchor this process has seen while no registry majority had acknowledged it.
-	assembled roundset.Set
 }
 
 func registerCollectors(gateway replica, decisions *decisionCache) *collectorTable {
@@ -126,9 +124,6 @@ func (t *collectorTable) updateCollector(round network.Round, update func(*round
 	}
 	if collector.isDurable() {
 		t.decisions.add(round, collector.GetDecision(), true)
-		t.assembled = t.assembled.Subtract(roundset.New(round, round))
-	} else if collector.GetAnchor() != nil {
-		t.assembled = t.assembled.Union(roundset.New(round, round))
 	}
 	return err
 }
@@ -141,13 +136,6 @@ func (t *collectorTable) getCompletionTime(round network.Round) time.Time {
 		return collector.completedAt
 	}
 	return time.Time{}
-}
-
-// listAssembledRounds returns rounds that the gateway knows to be countersigned, although their anchor may be lost.
-func (t *collectorTable) listAssembledRounds() roundset.Set {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.assembled
 }
 
 // sweepRounds removes the collectors outside collectionWindow. It returns the rounds

@@ -18,19 +18,19 @@ import (
 const fetchTimeout = time.Second
 
 // fetchRecords asks every registry node about at most anchor.MaxRequestRoundCount rounds, and returns as soon
-// as all are decided. It omits a round without a schedule entry. observed is as in anchor.Inquiry.
+// as all are decided. It omits a round without a schedule entry. For the rounds of observed it says when they closed; see anchor.Inquiry.
 func (r replica) fetchRecords(ctx context.Context, rounds []network.Round, observed roundset.Set) map[network.Round]*roundCollector {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	collectors, request := map[network.Round]*roundCollector{}, &peerpb.CountersignatureRequest{IncludeCopies: true}
+	collectors, request := map[network.Round]*roundCollector{}, &peerpb.CountersignatureRequest{IncludeCopies: true, CloseLeadsMs: map[uint64]uint32{}}
 	for _, round := range rounds {
 		entry, err := r.follower.FetchEntry(ctx, round)
 		if err != nil {
 			continue
 		}
 		collectors[round], request.Rounds = newRoundCollector(r.runtime.MarketID, entry.Epoch.Roster), append(request.Rounds, uint64(round))
-		if observed.Contains(round) {
-			request.ObservedRounds = append(request.ObservedRounds, uint64(round))
+		if lead, hasLead := r.log.FindCloseLead(round); hasLead && observed.Contains(round) {
+			request.CloseLeadsMs[uint64(round)] = uint32(min(lead, anchor.Window).Milliseconds())
 		}
 	}
 	if len(collectors) == 0 {

@@ -65,7 +65,7 @@ func registerResolver(gateway replica, decisions *decisionCache, collectors *col
 // ObserveOpenRounds must precede this gateway's proposal of a close, so that it can vouch for the rounds of that close; see anchor.Inquiry.
 func (s *Service) ObserveOpenRounds() { s.resolver.observeOpenRounds() }
 
-// observeOpenRounds returns the rounds whose countersignatures the registry has sent to this process, if they have any.
+// observeOpenRounds returns the rounds that only a close which this process has seen can have closed.
 func (r *resolver) observeOpenRounds() roundset.Set {
 	triggered := r.getTriggeredRound()
 	if !r.group.GetStatus().CaughtUp {
@@ -84,7 +84,7 @@ func (r *resolver) observeOpenRounds() roundset.Set {
 		genesis := r.runtime.Chain.Genesis
 		r.generation, r.firstObservedRound = generation, max(r.firstObservedRound, genesis.GetDueRound(genesis.GetTriggerTime(triggered+1).Add(anchor.Window))+1)
 	}
-	return roundset.New(r.firstObservedRound, triggered).Subtract(r.log.GetSalvagedRounds()).Subtract(r.log.GetIncompleteRounds())
+	return roundset.New(r.firstObservedRound, triggered)
 }
 
 // requestRounds asks the registry about rounds soon, however old they are.
@@ -113,7 +113,7 @@ func (r *resolver) runRequests(ctx context.Context) error {
 		r.mutex.Unlock()
 		// No caller waits longer, and a silent registry node must not hold up the next request.
 		fetchContext, cancel := context.WithTimeout(ctx, maxTransitTime)
-		undecidedCount := r.fetchDecisions(fetchContext, slices.Collect(rounds.All()), nil)
+		undecidedCount := r.fetchDecisions(fetchContext, slices.Collect(rounds.All()))
 		cancel()
 		r.mutex.Lock()
 		if r.requested = r.requested.Subtract(rounds); len(r.requested) > 0 {
@@ -125,8 +125,8 @@ func (r *resolver) runRequests(ctx context.Context) error {
 	}
 }
 
-func (r *resolver) fetchDecisions(ctx context.Context, rounds []network.Round, observed roundset.Set) (undecidedCount int) {
-	for round, collector := range r.fetchRecords(ctx, slices.DeleteFunc(rounds, r.decisions.isQueued), observed) {
+func (r *resolver) fetchDecisions(ctx context.Context, rounds []network.Round) (undecidedCount int) {
+	for round, collector := range r.fetchRecords(ctx, slices.DeleteFunc(rounds, r.decisions.isQueued), r.observeOpenRounds()) {
 		if decision := collector.GetDecision(); decision.IsFinal() {
 			r.decisions.add(round, decision, collector.isDurable())
 		} else {
@@ -189,18 +189,7 @@ func (r *resolver) trackRounds() {
 func (r *resolver) retryRounds(ctx context.Context, rounds roundset.Set) {
 	undecided, unreadable := r.listUndecidedRounds(rounds)
 	r.retries.removeRounds(rounds.Subtract(unreadable).Subtract(roundset.CollectRounds(undecided)))
-	if undecided = slices.DeleteFunc(undecided, r.decisions.isQueued); len(undecided) == 0 {
-		return
-	}
-	// A lagging replica cannot say that the market has no anchor.
-	currentContext, cancel := context.WithTimeout(ctx, maxTransitTime)
-	defer cancel()
-	var observed roundset.Set
-	if r.log.WaitCurrent(currentContext) == nil {
-		undecided, _ = r.listUndecidedRounds(roundset.CollectRounds(undecided))
-		observed = r.observeOpenRounds().Subtract(r.collectors.listAssembledRounds())
-	}
-	wakeup.Sleep(ctx, time.Duration(r.fetchDecisions(ctx, undecided, observed))*pausePerRound)
+	wakeup.Sleep(ctx, time.Duration(r.fetchDecisions(ctx, undecided))*pausePerRound)
 }
 
 // reportNeededRounds lets the registry remove the records of all other rounds, once they are older than anchor.RecentDuration.

@@ -40,7 +40,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandDiscard:            (*Machine).applyDiscard,
 	commandMarkRounds:         handleItems((*Machine).applyMarkRounds),
 	commandRevokeCredential:   handleItems((*Machine).applyRevokeCredential),
-	commandClose:              handleItems((*Machine).applyClose),
+	commandClose:              (*Machine).applyCloses,
 	commandEnroll:             handleItems((*Machine).applyEnroll),
 	commandRevoke:             handleItems((*Machine).applyRevoke),
 	commandChangeTraders:      (*Machine).applyTraderChange,

@@ -26,6 +26,7 @@ type Machine struct {
 	retirement    Retirement
 
 	ownAppends  ownAppends
+	closeLeads  closeLeads
 	traders     traderTable
 	incomplete  incompleteRounds
 	revocations revocationSet

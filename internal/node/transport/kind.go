@@ -230,7 +230,7 @@ var kindSpecs = [256]kindSpec{
 	KindPositionedBidSet: {"positioned bid set", Live, gateways, 1 << 10, 4},
 
 	// The restoration of lost anchors.
-	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 8 << 10, 4},
+	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 16 << 10, 4},
 	KindCountersignatureCopy:   {"countersignature copy", Live, registries, 512, 4},
 	KindCountersignatureSynced: {"countersignature synced", Live, registries, 512, 4},
 	KindFetchArchivedCopies:    {"fetch archived copies", Bulk, gateways, 4 << 10, 4},

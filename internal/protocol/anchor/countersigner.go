@@ -70,6 +70,8 @@ type Countersigner struct {
 	recent map[auction]Countersignature
 	// finished holds the rounds that FinishRounds has decided, all of which only this process can have signed.
 	finished roundset.Range
+	// startedBy is an upper bound of the true time of the start, or zero until FinishRounds has found one.
+	startedBy time.Time
 }
 
 // auction has the market's name, not its ID. A verifier may select a market by name, and must
@@ -126,7 +128,8 @@ func (c *Countersigner) FinishRounds(chain *network.Chain, triggered network.Rou
 		if !ok {
 			return nil
 		}
-		c.finished.First = chain.Genesis.GetDueRound(upper.Add(Abstention-now.Uptime)) + 1
+		c.startedBy = upper.Add(-now.Uptime)
+		c.finished.First = chain.Genesis.GetDueRound(c.startedBy.Add(Abstention)) + 1
 	}
 	denied := map[network.Hash]roundset.Set{}
 	for _, market := range chain.GetLatestRoster().ListMarkets() {
@@ -146,6 +149,11 @@ func (c *Countersigner) FinishRounds(chain *network.Chain, triggered network.Rou
 // GetFinishedRounds returns the rounds that this process has decided. The node signs no round up to Last,
 // and no earlier process has signed one from First on. First may still change while the range is empty.
 func (c *Countersigner) GetFinishedRounds() roundset.Range { return c.finished }
+
+// HadStarted reports whether this process is known to have replaced any earlier one at instant.
+func (c *Countersigner) HadStarted(instant time.Time) bool {
+	return !c.startedBy.IsZero() && instant.After(c.startedBy)
+}
 
 func (c *Countersigner) checkTime(roster *network.Roster, triggerTime time.Time, now trigger.Reading) error {
 	lower, upper, ok := c.ticker.BoundTrueTime(roster, now)

@@ -74,17 +74,17 @@ func TestInquiryPermitsADenialOnlyIfNoCopyCanExist(t *testing.T) {
 	running, restarted := anchor.InquiryAnswer{IsRecorded: true, WasRunning: true}, anchor.InquiryAnswer{IsRecorded: true}
 	wiped, damaged, holder := anchor.InquiryAnswer{}, anchor.InquiryAnswer{WasRunning: true}, anchor.InquiryAnswer{HasCopy: true}
 	for name, test := range map[string]struct {
-		answers                       []anchor.InquiryAnswer
-		isObservedByGateway, expected bool
+		answers                   []anchor.InquiryAnswer
+		isClosedTooLate, expected bool
 	}{
-		"a wiped minority":                  {[]anchor.InquiryAnswer{wiped, wiped, running, running, running}, false, true},
-		"a single copy":                     {[]anchor.InquiryAnswer{wiped, holder, running, running, running}, true, false},
-		"a silent node":                     {[]anchor.InquiryAnswer{restarted, running, running, running}, true, false},
-		"a majority without records":        {[]anchor.InquiryAnswer{wiped, wiped, damaged, running, running}, true, false},
-		"a restarted majority":              {[]anchor.InquiryAnswer{restarted, restarted, restarted, running, running}, true, true},
-		"a restarted majority and gateways": {[]anchor.InquiryAnswer{restarted, restarted, restarted, running, running}, false, false},
+		"a wiped minority":                      {[]anchor.InquiryAnswer{wiped, wiped, running, running, running}, false, true},
+		"a single copy":                         {[]anchor.InquiryAnswer{wiped, holder, running, running, running}, true, false},
+		"a silent node":                         {[]anchor.InquiryAnswer{restarted, running, running, running}, true, false},
+		"a majority without records":            {[]anchor.InquiryAnswer{wiped, wiped, damaged, running, running}, true, false},
+		"a restarted majority and a late close": {[]anchor.InquiryAnswer{restarted, restarted, restarted, running, running}, true, true},
+		"a restarted majority":                  {[]anchor.InquiryAnswer{restarted, restarted, restarted, running, running}, false, false},
 	} {
-		inquiry := anchor.Inquiry{Roster: roster, Answers: map[network.Identity]anchor.InquiryAnswer{}, IsObservedByGateway: test.isObservedByGateway}
+		inquiry := anchor.Inquiry{Roster: roster, Answers: map[network.Identity]anchor.InquiryAnswer{}, IsClosedTooLate: test.isClosedTooLate}
 		for index, answer := range test.answers {
 			inquiry.Answers[roster.Registries[index].Identity] = answer
 		}

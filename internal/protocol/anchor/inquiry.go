@@ -8,14 +8,14 @@ import "github.com/tuvalo-exchange/tuvalo/network"
 // countersignature reaches a client, and an anchor counts, only once a majority has synced a copy. So the node asks every
 // registry node, itself included, and denies the round if none has a copy although one of any majority would have kept it.
 //
-// A majority of restored disks would pass that test too. So a process that has been running since
-// before the round must agree: one of any registry majority, or a gateway, to which each signer sends its signature.
+// A majority of restored disks would pass that test too. So either one of any majority has been running since before the
+// round, or the gateways' log shows that no earlier process can have had an offer. A gateway's silence shows nothing.
 type Inquiry struct {
 	// Roster is that of the round's epoch record.
 	Roster  *network.Roster
 	Answers map[network.Identity]InquiryAnswer
-	// IsObservedByGateway is set if a gateway that has been running since before the round's close has no anchor of it.
-	IsObservedByGateway bool
+	// IsClosedTooLate is set if a gateway states that the round closed after its trigger time or after the inquirer's start.
+	IsClosedTooLate bool
 }
 
 // InquiryAnswer is what one registry node knows about the inquirer's countersignature of a round.
@@ -44,5 +44,5 @@ func (q Inquiry) PermitsDenial() bool {
 		}
 	}
 	overlapCount := len(q.Roster.Registries) - q.Roster.GetRegistryMajority() + 1
-	return runningCount >= overlapCount || recordedCount >= overlapCount && q.IsObservedByGateway
+	return runningCount >= overlapCount || recordedCount >= overlapCount && q.IsClosedTooLate
 }

@@ -66,17 +66,32 @@ func (c *checker) checkAnchorStatuses(answers []anchorAnswer) {
 	}
 }
 
-// mayStayUndecided reports whether both a registry majority and the gateways have stopped since round could first be
-// offered. No process can then vouch that the round has no countersignature, unless the round was decided before.
+// mayStayUndecided reports whether no process can tell that round has no countersignature, unless it was decided before.
+// After a restart of a registry majority, which may be a restore, only a late close shows that.
 func (c *checker) mayStayUndecided(round network.Round) bool {
 	due := c.GetTriggerTime(round)
 	if c.RegistryLostAt != 0 && due <= c.RegistryLostAt.Add(startDelay) {
 		return true // Too few nodes have the records that a denial needs.
 	}
-	closedAt := due.Add(-c.CutoffMargin - c.ClockTolerance)
-	hasRegistryStopped := slices.ContainsFunc(c.Outages, func(outage Outage) bool { return outage.WithoutRegistry && due <= outage.End.Add(startDelay) })
-	return hasRegistryStopped && (slices.ContainsFunc(c.GatewayOutages, func(outage Outage) bool { return closedAt <= outage.Start }) ||
-		slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool { return due <= max(recovery.StartedAt, recovery.LeaderAt).Add(startDelay) }))
+	assignment := c.findAssignment(round)
+	return assignment != nil && c.hasMajorityRestarted(assignment.Registries, due.Add(-startDelay)) && !c.isKnownToCloseLate(due)
+}
+
+func (c *checker) hasMajorityRestarted(nodes []network.Identity, since Instant) bool {
+	restarted := slices.DeleteFunc(slices.Clone(nodes), func(node network.Identity) bool { return c.Restarts[node] < since })
+	return 2*len(restarted) > len(nodes)
+}
+
+// isKnownToCloseLate reports whether a round is due too long after the start of a registry outage
+// to close before its trigger, and the gateways that closed it afterwards have kept running.
+func (c *checker) isKnownToCloseLate(due Instant) bool {
+	maxLead := c.CutoffMargin + time.Duration(c.Genesis.PeriodMillis)*time.Millisecond + c.ClockTolerance
+	return slices.ContainsFunc(c.Outages, func(registry Outage) bool {
+		return registry.WithoutRegistry && registry.Start.Add(maxLead) < due && due < registry.End.Add(-c.ClockTolerance) &&
+			!c.hasMajorityRestarted(c.Gateways, registry.End.Add(startDelay)) &&
+			!slices.ContainsFunc(c.GatewayOutages, func(gateways Outage) bool { return registry.End <= gateways.Start }) &&
+			!slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool { return due <= max(recovery.StartedAt, recovery.LeaderAt).Add(startDelay) })
+	})
 }
 
 // verifyDenials demands that the nodes that have not denied round are too few for an anchor.

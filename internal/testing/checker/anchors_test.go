@@ -26,12 +26,14 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 		served.Anchor, served.AnchorStatus = nil, proof.Unanchored
 		served.Denials = networktest.SignVotes(fixture.Registries, denierCount, proof.ComputeDenialDigest(fixture.Chain.ID, served.Release.Round))
 	}
-	// leaveUndecided stops the registry after the last round's trigger time, and the gateways at gatewayOffset from that time.
-	leaveUndecided := func(h *History, gatewayOffset time.Duration) {
+	// leaveUndecided stops stoppedCount registry nodes at offset from the last round's trigger time, until just after that time.
+	leaveUndecided := func(h *History, stoppedCount int, offset time.Duration) {
 		due := h.GetTriggerTime(h.LastRound)
-		h.Proofs[len(h.Proofs)-1].AnchorStatus = proof.Undecided
-		h.Outages = []Outage{{Start: due.Add(time.Second), End: due.Add(2 * time.Second), WithoutRegistry: true}}
-		h.GatewayOutages = []Outage{{Start: due.Add(gatewayOffset), End: due.Add(time.Hour)}}
+		h.Proofs[len(h.Proofs)-1].AnchorStatus, h.Restarts = proof.Undecided, map[network.Identity]Instant{}
+		h.Outages = []Outage{{Start: due.Add(offset), End: due + 1, WithoutRegistry: true}}
+		for _, node := range h.Assignments[0].Registries[:stoppedCount] {
+			h.Restarts[node] = due + 1
+		}
 	}
 	// loseRegistry leaves the last round undecided, and starts a registry majority without records at offset from its trigger time.
 	loseRegistry := func(h *History, offset time.Duration) {
@@ -56,20 +58,20 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 			early.Final = false
 			h.Proofs = append(h.Proofs, early)
 		},
-		" (the registry loses its records)":    func(h *History) { loseRegistry(h, 0) },
-		"undecided_round (due after the loss)": func(h *History) { loseRegistry(h, -startDelay-1) },
+		" (a registry majority stops at the close)": func(h *History) { leaveUndecided(h, 3, 0) },
+		"undecided_round (no fault)":                func(h *History) { h.Proofs[len(h.Proofs)-1].AnchorStatus = proof.Undecided },
+		"undecided_round (a minority stops)":        func(h *History) { leaveUndecided(h, 2, 0) },
+		" (the registry loses its records)":         func(h *History) { loseRegistry(h, 0) },
+		"undecided_round (due after the loss)":      func(h *History) { loseRegistry(h, -startDelay-1) },
 		"undecided_round (decided before the loss)": func(h *History) {
 			early := h.Proofs[len(h.Proofs)-1]
 			loseRegistry(h, 0)
 			denyRound(&early, 2)
 			h.Proofs = append(h.Proofs, early)
 		},
-		" (both groups stop)":                              func(h *History) { leaveUndecided(h, 0) },
-		"undecided_round (no fault)":                       func(h *History) { h.Proofs[len(h.Proofs)-1].AnchorStatus = proof.Undecided },
-		"undecided_round (gateways stop before the close)": func(h *History) { leaveUndecided(h, -time.Second) },
 		"undecided_round (it was unanchored before)": func(h *History) {
 			early := h.Proofs[len(h.Proofs)-1]
-			leaveUndecided(h, 0)
+			leaveUndecided(h, 3, 0)
 			denyRound(&early, 2)
 			h.Proofs = append(h.Proofs, early)
 		},
@@ -89,4 +91,17 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 		expected, _, _ := strings.Cut(name, " ")
 		require.Equal(t, expected, checks, name)
 	}
+}
+
+func TestRoundsWithinARegistryOutageMustBeDecidedUnlessTheGatewaysStopAfterIt(t *testing.T) {
+	node := network.Identity{1}
+	c := &checker{History: &History{Genesis: network.Genesis{Time: time.Unix(1, 0), PeriodMillis: 1000}}}
+	c.Assignments = []Assignment{{FirstRound: 1, LastRound: 100, Registries: []network.Identity{node}}}
+	start, end := c.GetTriggerTime(10), c.GetTriggerTime(20)
+	c.Outages, c.Restarts = []Outage{{Start: start, End: end, WithoutRegistry: true}}, map[network.Identity]Instant{node: end}
+	for round, expected := range map[network.Round]bool{11: true, 12: false, 19: false, 23: true, 24: false} {
+		require.Equal(t, expected, c.mayStayUndecided(round), "round %d", round)
+	}
+	c.GatewayOutages = []Outage{{Start: end, End: end + 1}}
+	require.True(t, c.mayStayUndecided(12))
 }

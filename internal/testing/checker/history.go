@@ -62,6 +62,8 @@ type History struct {
 	// Recoveries are those of this market, in order of time. Gateways may sign their marks.
 	Recoveries []Recovery
 	Gateways   []network.Identity
+	// Restarts holds the time of each node's last restart.
+	Restarts map[network.Identity]Instant
 	// FullDisks lists when full disks left no majority of the gateways that could store a bid.
 	FullDisks []Outage
 	// KeyperAbsences lists when each keyper could not attest, or attested what it has lost since. Only the node simulation knows that.

@@ -43,7 +43,8 @@ type machine struct {
 	disk                   *simdisk.Disk
 	syncDelay, clockOffset time.Duration
 	// process is nil while the node is down.
-	process *process
+	process   *process
+	startedAt time.Time
 
 	// isReserved is set while a step controls the process.
 	isReserved bool
@@ -115,6 +116,7 @@ func (m *machine) start() {
 	m.process, m.config.Bootstrap = started, false
 	started.Process = simruntime.StartProcess(func() {
 		err := m.runServer(ctx, config, started)
+		m.startedAt = time.Now()
 		m.process = nil
 		m.host.CloseSockets()
 		close(started.exited)

@@ -96,6 +96,10 @@ func Run(options Options) (violationCount int, err error) {
 }
 
 func (s *simulation) completeHistory(history *checker.History) {
+	history.Restarts = map[network.Identity]checker.Instant{}
+	for _, member := range s.cluster.machines {
+		history.Restarts[member.Identity] = checker.Instant(member.startedAt.UnixNano())
+	}
 	gateways := s.cluster.findMarket(history.Market)
 	history.Outages, history.GatewayOutages, history.FullDisks = s.outages.network, s.outages.gateways[gateways.name], s.outages.fullDisks[gateways.name]
 	history.Bids = append(history.Bids, gateways.operatorBids...)

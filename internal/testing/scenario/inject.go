@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -71,12 +72,20 @@ func (t *timeline) undo(fault *Fault, nodes []*devnet.Node) error {
 		case fault.Action == actionFullDisk:
 			// The node has stopped itself, or is about to.
 			target.Kill()
-			return target.Start()
+			return t.restartNode(target)
 		case slices.Contains(stoppingActions, fault.Action):
-			return target.Start()
+			return t.restartNode(target)
 		}
 		return nil
 	})
+}
+
+func (t *timeline) restartNode(target *devnet.Node) error {
+	err := target.Start()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.outages.restarts[target.Identity] = checker.Now()
+	return err
 }
 
 // setActive puts fault in force on nodes, or ends it if nodes is empty.

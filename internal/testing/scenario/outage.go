@@ -16,10 +16,11 @@ type outageLog struct {
 	network []checker.Outage
 	// gateways and fullDisks are keyed by the market's display name.
 	gateways, fullDisks map[string][]checker.Outage
+	restarts            map[network.Identity]checker.Instant
 }
 
 func newOutageLog() outageLog {
-	return outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}}
+	return outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}, restarts: map[network.Identity]checker.Instant{}}
 }
 
 // UpdateOutages ends the last outage at current.Start unless it goes on unchanged, and appends current if it is a new one.

@@ -29,10 +29,10 @@ type CountersignatureRequest struct {
 	Rounds []uint64 `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
 	// A node of wire level 4 sends copies only if this is set.
 	IncludeCopies bool `protobuf:"varint,2,opt,name=include_copies,json=includeCopies,proto3" json:"include_copies,omitempty"`
-	// Those of `rounds` that closed while the caller's process was running, and of which its current log has no anchor.
-	ObservedRounds []uint64 `protobuf:"varint,3,rep,packed,name=observed_rounds,json=observedRounds,proto3" json:"observed_rounds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For those of `rounds` whose close the caller has seen: how long before its trigger time each closed at the earliest.
+	CloseLeadsMs  map[uint64]uint32 `protobuf:"bytes,3,rep,name=close_leads_ms,json=closeLeadsMs,proto3" json:"close_leads_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountersignatureRequest) Reset() {
@@ -79,9 +79,9 @@ func (x *CountersignatureRequest) GetIncludeCopies() bool {
 	return false
 }
 
-func (x *CountersignatureRequest) GetObservedRounds() []uint64 {
+func (x *CountersignatureRequest) GetCloseLeadsMs() map[uint64]uint32 {
 	if x != nil {
-		return x.ObservedRounds
+		return x.CloseLeadsMs
 	}
 	return nil
 }
@@ -332,11 +332,14 @@ var File_tuvalo_peer_v1_anchor_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_anchor_proto_rawDesc = "" +
 	"\n" +
-	"\x1btuvalo/peer/v1/anchor.proto\x12\x0etuvalo.peer.v1\"\x81\x01\n" +
+	"\x1btuvalo/peer/v1/anchor.proto\x12\x0etuvalo.peer.v1\"\xfa\x01\n" +
 	"\x17CountersignatureRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12%\n" +
-	"\x0einclude_copies\x18\x02 \x01(\bR\rincludeCopies\x12'\n" +
-	"\x0fobserved_rounds\x18\x03 \x03(\x04R\x0eobservedRounds\"\xc4\x01\n" +
+	"\x0einclude_copies\x18\x02 \x01(\bR\rincludeCopies\x12_\n" +
+	"\x0eclose_leads_ms\x18\x03 \x03(\v29.tuvalo.peer.v1.CountersignatureRequest.CloseLeadsMsEntryR\fcloseLeadsMs\x1a?\n" +
+	"\x11CloseLeadsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x11Countersignatures\x12,\n" +
 	"\x11countersignatures\x18\x01 \x03(\fR\x11countersignatures\x12*\n" +
 	"\x11first_known_round\x18\x02 \x01(\x04R\x0ffirstKnownRound\x12\x16\n" +
@@ -367,21 +370,23 @@ func file_tuvalo_peer_v1_anchor_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_anchor_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tuvalo_peer_v1_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tuvalo_peer_v1_anchor_proto_goTypes = []any{
 	(*CountersignatureRequest)(nil), // 0: tuvalo.peer.v1.CountersignatureRequest
 	(*Countersignatures)(nil),       // 1: tuvalo.peer.v1.Countersignatures
 	(*InquiryRequest)(nil),          // 2: tuvalo.peer.v1.InquiryRequest
 	(*InquiryResponse)(nil),         // 3: tuvalo.peer.v1.InquiryResponse
 	(*InquiryAnswer)(nil),           // 4: tuvalo.peer.v1.InquiryAnswer
+	nil,                             // 5: tuvalo.peer.v1.CountersignatureRequest.CloseLeadsMsEntry
 }
 var file_tuvalo_peer_v1_anchor_proto_depIdxs = []int32{
-	4, // 0: tuvalo.peer.v1.InquiryResponse.answers:type_name -> tuvalo.peer.v1.InquiryAnswer
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: tuvalo.peer.v1.CountersignatureRequest.close_leads_ms:type_name -> tuvalo.peer.v1.CountersignatureRequest.CloseLeadsMsEntry
+	4, // 1: tuvalo.peer.v1.InquiryResponse.answers:type_name -> tuvalo.peer.v1.InquiryAnswer
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_anchor_proto_init() }
@@ -395,7 +400,7 @@ func file_tuvalo_peer_v1_anchor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_anchor_proto_rawDesc), len(file_tuvalo_peer_v1_anchor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,6 +93,9 @@ test("a trader bids in a named market of a devnet, and proves its payload to the
   await assert.rejects(defaultClient.submit(bid, OPTIONS), { reason: "bad_signature" });
   assert.equal((await client.lookupBid(trader, bid.id, OPTIONS)).receipt.bidHash, bid.hash);
 
+  await client.submitAnchor(evidence.anchor, OPTIONS);
+  await assert.rejects(client.submitAnchor({ ...evidence.anchor, bidCount: 9 }, OPTIONS), /invalid signature/);
+
   await client.verifyReceipt(JSON.stringify(evidence));
   await assert.rejects(client.verifyReceipt({ ...evidence, payload: "39393939" }), /field "payload"/);
   await assert.rejects(defaultClient.verifyReceipt(evidence), /not a gateway of this market/);
