@@ -84,6 +84,7 @@ One devnet was upgraded node by node, and then had two registry nodes killed and
   Both had a crash of both groups a few seconds after an earlier outage, probably before its rounds were decided. The rule is now the design's own condition: a registry majority has restarted since, no running gateway saw a late close, and no answer was ever final.
 - Recording on disk which rounds a node was running through would decide the older ones of those rounds. It is sound only if the node also refuses every later copy of them, and was not built.
 - Every gateway first retried all undecided rounds once a minute. By calculation, a day with two nodes down would have cost each 4,000 verifications a second. Retries are now limited to 250 rounds a second.
+- Until every gateway is upgraded the log takes no denials, and they were only in memory. A test with mixed versions lost those of 37 rounds to a restart and one wiped signer. They now share the file of uncommitted anchors.
 - A call about an old undecided round waited 250 ms at a gateway without a trigger, which made the tests of old data formats 35 times slower.
 
 ## Tests

@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -236,4 +238,30 @@ func TestRestoredRegistryDoesNotDenyARoundThatARunningGatewayHasMissed(t *testin
 	n.waitForAnchorStatus(gateway, missedRound, statusUnanchored)
 	n.openAnchoredRound()
 	require.Equal(t, statusUndecided, n.fetchAnchorStatus(gateway, signedRound))
+}
+
+// The follower cannot commit the denials, as during an upgrade, and their signer is gone.
+func TestRestartedGatewayKeepsDenialsThatItCannotCommit(t *testing.T) {
+	t.Parallel()
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 1, GatewayCount: 1, NonVotingGatewayCount: 1})
+	follower := n.gateways[1]
+	require.NoError(t, n.exchange.SetCutoffMargin(n.ctx, 0))
+	n.withholdCountersignatures()
+	leaderMesh := n.gateways[0].Server.Runtime.Mesh
+	leaderMesh.Handle(transport.KindDenial, func(network.Identity, []byte) {})
+	leaderMesh.HandleCall(transport.KindPropose, func(context.Context, network.Identity, []byte) ([]byte, error) { return nil, errors.New("refused") })
+	var summary *tuvalov1.RoundSummary
+	wait.Until(t, wait.NewCheck("an unanchored round", func() bool {
+		round := requireValue(n.client.GetLatestRelease(n.ctx))(t).Round + 2
+		isUnanchored := n.fetchAnchorStatus(follower, round) == statusUnanchored
+		summary = n.fetchSummary(follower, round)
+		return isUnanchored
+	}))
+	wait.Until(t, wait.NewCheck("the saved denials", func() bool {
+		saved, _ := follower.Server.Runtime.Data.ReadFile("anchors/unstored")
+		return bytes.Contains(saved, summary.GetDenials()[0].GetSignature())
+	}))
+	follower.Stop()
+	follower.Start()
+	require.Equal(t, statusUnanchored, n.fetchAnchorStatus(follower, network.Round(summary.GetRoot().GetRound())))
 }

@@ -45,7 +45,8 @@ func (c *decisionCache) add(round network.Round, decision anchor.Decision, isDur
 	defer c.mutex.Unlock()
 	added := &cachedDecision{decision, round, time.Now(), isDurable}
 	previous := c.getDecision(round)
-	if previous == nil && len(c.unstored) >= maxDecisionCount {
+	// Denials can wait for a whole upgrade, and must leave room for anchors.
+	if count := len(c.unstored); previous == nil && (count >= maxDecisionCount || decision.Anchor == nil && count >= maxDecisionCount/2) {
 		return
 	} else if previous != nil && (decision.Anchor == nil || previous.Anchor != nil && previous.isDurable) {
 		added = previous

@@ -78,6 +78,9 @@ func (c *checker) mayStayUndecided(round network.Round) bool {
 }
 
 func (c *checker) hasMajorityRestarted(nodes []network.Identity, since Instant) bool {
+	if c.Restarts == nil {
+		return slices.ContainsFunc(c.Outages, func(outage Outage) bool { return since <= outage.End })
+	}
 	restarted := slices.DeleteFunc(slices.Clone(nodes), func(node network.Identity) bool { return c.Restarts[node] < since })
 	return 2*len(restarted) > len(nodes)
 }

@@ -77,6 +77,7 @@ func loadOutages(path string, size *Network) (outageLog, error) {
 		}
 	}
 	outages := newOutageLog()
+	outages.restarts = nil // The file does not say which nodes have restarted.
 	slices.SortFunc(file.Entries, func(first, second outageEntry) int { return first.Start.Compare(second.Start) })
 	for _, entry := range file.Entries {
 		outage := checker.Outage{
