@@ -2,6 +2,7 @@ package nodesim
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -71,6 +72,7 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 		go func() { s.requireProgress(s.useMarket(s.cluster.markets[0], watch)) }()
 	}
 	var steps sync.WaitGroup
+	steps.Go(func() { s.submitDistantBid(rand.New(rand.NewPCG(s.Seed, 1))) })
 	for _, planned := range s.plan.steps {
 		steps.Go(func() {
 			if time.Sleep(planned.offset); planned.waitsForEvent {

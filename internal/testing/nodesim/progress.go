@@ -37,6 +37,14 @@ func (s *simulation) useMarket(gateways *group, use func(context.Context, *clien
 	return nil
 }
 
+func (s *simulation) addFinalCheck(gateways *group, check func(context.Context, *client.Client) error) {
+	s.finalChecks = append(s.finalChecks, func() error {
+		return s.useMarket(gateways, func(ctx context.Context, connection *client.Client, _ *client.Exchange) error {
+			return check(ctx, connection)
+		})
+	})
+}
+
 // requireProgress reports the error of a task that had until progressTimeout after the healing.
 func (s *simulation) requireProgress(err error) {
 	if err != nil {
@@ -52,6 +60,7 @@ func (s *simulation) checkProgress() {
 	s.requireProgress(retryUntilDone(ctx, s.checkRegistry))
 	for _, gateways := range s.cluster.markets {
 		s.requireProgress(s.useMarket(gateways, runAuction))
+		s.requireProgress(retryUntilDone(ctx, gateways.checkMarksAgree))
 	}
 	for _, runCheck := range s.finalChecks {
 		s.requireProgress(runCheck())

@@ -71,11 +71,16 @@ func (g *group) listRecoveries() []checker.Recovery {
 	}
 	last := &recoveries[len(recoveries)-1]
 	for _, member := range g.listMembers() {
-		for _, span := range member.getStatus().GetIncompleteRounds() {
-			for round := span.GetFirstRound(); round <= span.GetLastRound(); round++ {
-				last.MarkedRounds = append(last.MarkedRounds, network.Round(round))
-			}
-		}
+		last.MarkedRounds = append(last.MarkedRounds, member.listMarkedRounds()...)
 	}
 	return recoveries
+}
+
+func (m *machine) listMarkedRounds() (rounds []network.Round) {
+	for _, span := range m.getStatus().GetIncompleteRounds() {
+		for round := span.GetFirstRound(); round <= span.GetLastRound(); round++ {
+			rounds = append(rounds, network.Round(round))
+		}
+	}
+	return rounds
 }

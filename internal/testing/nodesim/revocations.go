@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 const (
@@ -40,15 +41,13 @@ func (s *simulation) watchRevocation(ctx context.Context, connection *client.Cli
 		}
 		return err
 	}
-	s.finalChecks = append(s.finalChecks, func() error {
-		return s.useMarket(gateways, func(ctx context.Context, connection *client.Client, _ *client.Exchange) error {
-			for _, gateway := range gateways.listMembers() {
-				if err := retryUntilDone(ctx, func() error { return probeGateway(ctx, connection, gateway) }); err != nil {
-					return fmt.Errorf("use a revoked key at %s: %w", gateway.Name, err)
-				}
+	s.addFinalCheck(gateways, func(ctx context.Context, connection *client.Client) error {
+		for _, gateway := range gateways.listMembers() {
+			if err := retryUntilDone(ctx, func() error { return probeGateway(ctx, connection, gateway) }); err != nil {
+				return fmt.Errorf("use a revoked key at %s: %w", gateway.Name, err)
 			}
-			return nil
-		})
+		}
+		return nil
 	})
 	for ; time.Now().Before(s.healsAt); time.Sleep(accessTimeout) {
 		for _, gateway := range gateways.listMembers() {
@@ -60,21 +59,9 @@ func (s *simulation) watchRevocation(ctx context.Context, connection *client.Cli
 func (s *simulation) revokeTrader(current *step) {
 	gateways := s.drawMarket(current)
 	s.requireProgress(s.useMarket(gateways, func(ctx context.Context, connection *client.Client, exchange *client.Exchange) error {
-		_, trader, err := ed25519.GenerateKey(nil)
+		trader, _, err := gateways.bidAsNewTrader(ctx, connection, exchange, accessLeadTime)
 		if err != nil {
 			return err
-		}
-		if err := retryUntilDone(ctx, func() error {
-			if err := exchange.EnrollTraders(ctx, client.Trader{Identity: network.GetIdentity(trader)}); err != nil {
-				return err
-			}
-			sealed, err := gateways.sealBid(ctx, connection, trader, accessLeadTime)
-			if err == nil {
-				_, err = connection.Submit(ctx, sealed)
-			}
-			return err
-		}); err != nil {
-			return fmt.Errorf("bid as a new trader: %w", err)
 		}
 		// Meanwhile, backups get the enrolment.
 		time.Sleep(current.duration)
@@ -90,6 +77,28 @@ func (s *simulation) revokeTrader(current *step) {
 		s.watchRevocation(ctx, connection, gateways, "revoked_trader_admitted", probe)
 		return nil
 	}))
+}
+
+// bidAsNewTrader repeats the enrolment too, since a recovery may lose it.
+func (g *group) bidAsNewTrader(
+	ctx context.Context, connection *client.Client, exchange *client.Exchange, leadTime time.Duration,
+) (trader ed25519.PrivateKey, receipt *proof.Receipt, err error) {
+	if _, trader, err = ed25519.GenerateKey(nil); err != nil {
+		return nil, nil, err
+	}
+	if err := retryUntilDone(ctx, func() error {
+		if err := exchange.EnrollTraders(ctx, client.Trader{Identity: network.GetIdentity(trader)}); err != nil {
+			return err
+		}
+		sealed, err := g.sealBid(ctx, connection, trader, leadTime)
+		if err == nil {
+			receipt, err = connection.Submit(ctx, sealed)
+		}
+		return err
+	}); err != nil {
+		return nil, nil, fmt.Errorf("bid as a new trader: %w", err)
+	}
+	return trader, receipt, nil
 }
 
 // sealBid also adds the bid to the history, where it explains the marks around its round.
