@@ -241,6 +241,21 @@ func TestParsedBidOfAMarkedRoundHasItsReceipt(t *testing.T) {
 	require.Positive(t, m.appliedCount.Load())
 }
 
+// The exchange may have opened the bid before a recovery lost it.
+func TestAbsenceFromAMarkedRoundIsAnUnknownOutcome(t *testing.T) {
+	m := startMockNetwork(t, editAnswer(func(m *mockNetwork, answer *tuvalov1.GetInclusionResponse) {
+		root := buildTree(nil).ComputeRoot(2)
+		root.MayBeIncomplete = true
+		root.Sign(m.Gateways[0].Key, m.Chain.ID, 0)
+		answer.Reset()
+		answer.Root = convert.EncodeBidRoot(root)
+	}), math.MaxInt32)
+	_, err := m.client.Submit(devnettest.NewContext(t), m.bids[0].sealed)
+	require.IsType(t, &client.UnknownOutcomeError{}, err)
+	require.ErrorIs(t, err, client.ErrIncomplete)
+	require.NotErrorIs(t, err, client.ErrTooLate)
+}
+
 func TestBidIsNotSentOverAConnectionThatOpensAfterItsKey(t *testing.T) {
 	t.Parallel()
 	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)

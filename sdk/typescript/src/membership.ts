@@ -31,7 +31,7 @@ export class MembershipChecker {
     private readonly fetchInclusion: (scope: Scope, bid: SealedBid) => Promise<MerkleProof>,
   ) {}
 
-  /** Waits until the round of `bid` has closed. The queries have only its hash. */
+  /** Waits until the round of `bid` has closed. The queries have only its hash. A marked round proves no absence. */
   async isIncluded(scope: Scope, bid: SealedBid): Promise<boolean> {
     const round = this.#rounds.get(bid.round) ?? { bidCount: 0, scope: new Scope() };
     this.#rounds.set(bid.round, round);
@@ -74,6 +74,10 @@ export class MembershipChecker {
       if (hashes) return hashes.has(bid.hash);
     }
     const { included, root } = await this.fetchInclusion(scope, bid);
+    if (root.mayBeIncomplete) {
+      if (included) return true;
+      throw new Error(`round ${bid.round} is marked as incomplete and lacks the bid, but may have opened with it before a recovery`);
+    }
     if (round.bidCount > Math.max(MAX_ACTIVE_QUERIES, root.bidCount / HASHES_PER_QUERY)) {
       round.hashes ??= round.scope.setTimeout(HASH_FETCH_TIMEOUT_MS).run((query) => fetchBidHashes(this.nodes, query, root)).then((hashes) => new Set(hashes)).catch(() => undefined);
     }

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Client, TraderKey } from "../dist/index.js";
+import { Client, parseBid, TraderKey, UnknownOutcomeError } from "../dist/index.js";
 import { BINARY, runCommand, startDevnet, waitUntil } from "./support/devnet.js";
 
 const OPTIONS = { timeoutMs: 120_000 };
@@ -38,8 +38,10 @@ test("a bid in an incomplete round causes a warning, and the round is refused un
   await devnet.runAsExchange("trader", "enroll", trader.identity);
 
   const warn = context.mock.method(console, "warn", () => {});
+  let absent;
   const receipt = await waitUntil("a bid arrives before its cutoff", async () => {
     const bid = await client.seal(trader, await client.findRoundAfter(3, OPTIONS), "1250", OPTIONS);
+    absent = await client.seal(trader, bid.round, "1300", OPTIONS);
     return client.submit(bid, OPTIONS).catch((error) => assert.equal(error.reason, "too_late", error));
   });
   assert.equal(warn.mock.callCount(), 1);
@@ -47,4 +49,6 @@ test("a bid in an incomplete round causes a warning, and the round is refused un
   await assert.rejects(client.checkInclusion(receipt, OPTIONS), /may be incomplete.*acceptIncomplete/);
   const { included, root } = await client.checkInclusion(receipt, { ...OPTIONS, acceptIncomplete: true });
   assert.deepEqual([included, root.mayBeIncomplete], [true, true]);
+  // Another process may have sent these bytes, and the exchange may have opened them before the recovery.
+  await assert.rejects(client.submit(await parseBid(absent.bytes), OPTIONS), UnknownOutcomeError);
 });
