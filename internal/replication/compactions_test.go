@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,5 +51,20 @@ func TestDeferredCompactionRunsWithoutAWrite(t *testing.T) {
 			t.Errorf("level 0 has %d tables, expected 0", count)
 		}
 		require.NoError(t, state.close())
+	})
+}
+
+// Pebble repeats a failed flush at once, for as long as the database is open.
+func TestFailedFlushIsNotRepeatedWithoutADelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := &pebble.Options{FS: vfs.NewMem()}
+		state, err := openState("state", 0, options, noHistory{}, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		defer state.close()
+		errDisk, startedAt := errors.New("disk failed"), time.Now()
+		state.recordFailure(errDisk)
+		_, err = options.FS.Create("state/000100.sst", vfs.WriteCategoryUnspecified)
+		require.ErrorIs(t, err, errDisk)
+		require.GreaterOrEqual(t, time.Since(startedAt), retryInterval)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,6 +56,8 @@ func (f pebbleFS) Create(path string, category vfs.DiskWriteCategory) (file vfs.
 		file, err = vfs.NewMem().Create("discarded", category)
 	}
 	if err != nil {
+		// Pebble repeats a failed flush at once, which would use a whole core until the database is closed.
+		time.Sleep(retryInterval)
 		return nil, err
 	}
 	f.state.trackFile(f.PathBase(path))
