@@ -85,6 +85,8 @@ func (s *simulation) recoverGroup(target *machine, flag string) {
 		}
 	}
 	request := &tuvalov1.RecoverGroupRequest{IgnoreUnreachable: flag == ignoreUnreachableFlag, DiscardLostRounds: flag == discardLostRoundsFlag}
+	selected.runningCommandCount++
+	defer func() { selected.runningCommandCount-- }()
 	err := s.runAdminCommand(target, "admin recover "+flag, func(ctx context.Context, admin *http.Client, url string) error {
 		_, err := tuvalov1connect.NewRecoveryServiceClient(admin, url).RecoverGroup(ctx, connect.NewRequest(request))
 		return err

@@ -19,6 +19,8 @@ type recoveryLog struct {
 	loss *checker.Recovery
 	// restartedWithoutDataAt is the StartedAt of the last loss.
 	restartedWithoutDataAt checker.Instant
+	// runningCommandCount counts the calls of "admin recover" that have not returned.
+	runningCommandCount int
 	// generation is nil until a gateway has reported one.
 	generation *uint64
 	recoveries []checker.Recovery
@@ -31,6 +33,9 @@ func (g *group) recordLoss() {
 	}
 	if g.loss == nil {
 		g.loss = new(checker.Recovery)
+	} else if g.runningCommandCount > 0 && g.loss.StartedAt != 0 {
+		// This loss interrupts a recovery, whose group may have answered clients before any poll has seen its generation.
+		g.recoveries = append(g.recoveries, *g.loss)
 	}
 	g.loss.LostAt, g.loss.StartedAt = checker.Now(), 0
 	for _, member := range g.listMembers() {

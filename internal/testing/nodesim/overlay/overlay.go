@@ -39,7 +39,7 @@ func Build(ctx context.Context, packagePath, binaryPath string, replacements map
 	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "go", "build", "-tags", "nodesim", "-overlay", overlayPath, "-o", binaryPath, packagePath)
+	command := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-tags", "nodesim", "-overlay", overlayPath, "-o", binaryPath, packagePath)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s with the runtime overlay: %w\n%s", packagePath, err, output)
 	}

@@ -53,7 +53,7 @@ type Network struct {
 	rules []*Rule
 }
 
-// New returns a network whose links have no delay. It writes the time, the hosts and the size of each transmission to trace.
+// New returns a network whose links have no delay. It writes the time, the hosts and the size of each transmission between hosts to trace.
 func New(trace io.Writer) *Network { return &Network{trace: trace, hosts: map[netip.Addr]*Host{}} }
 
 // AddRule applies rule, after the earlier ones, to the links between different hosts until remove is called.
@@ -89,6 +89,9 @@ func (n *Network) retransmitSegments() {
 }
 
 func (n *Network) traceTransmission(from, to *Host, size int) {
+	if from == to {
+		return // An admin call carries an absolute path, whose length differs between runs.
+	}
 	record := binary.BigEndian.AppendUint64(make([]byte, 0, 20), uint64(time.Now().UnixNano()))
 	record = binary.BigEndian.AppendUint32(record, uint32(size))
 	_, _ = n.trace.Write(append(append(record, from.Address.AsSlice()...), to.Address.AsSlice()...)) // The trace is a hash.
