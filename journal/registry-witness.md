@@ -55,6 +55,10 @@ All four were found by reading, before any test ran. The next was not:
   The epoch was right, but the index was not. A release now counts only while recent heads of a registry majority match the node's schedule. `TestReleaseDoesNotMakeANodeServeALostExtension` failed before.
 - **Each attempt was to confirm the newest head.** In one of those runs the machine's disk was overloaded, the schedule grew twice a second, and an approval timed out for 10 s.
   Keypers that lag by more than a call's 2 s never have the newest head, so nothing is confirmed. Attempts now keep their head, and an approval needs no assignment. `TestExtensionsAreServedWhileTheKeypersDisksLagBehind` failed before.
+- **Equal last entries were to imply equal histories.** But a node fetches the newest entries first, and fills the gap from any peer that does not contradict it. A peer whose lost history ends inside that gap contradicts nothing.
+  Under the race detector a gateway served such an entry in two runs of 18. A response now says how many entries are confirmed, and whether the sender has the requester's last one. A node takes only entries that one of those covers,
+  and compares its own log in the same way. `TestFollowersMixNoHistoriesThatTheyCannotCompare` failed before. Both counts are unsigned, so a lying peer can still supply a lost entry for a gap if the registry nodes, which are asked first, are slow.
+  Assignments that name their predecessor's hash would close that, but change what released clients verify.
 
 A second model tested the change on separate processes, and found three more:
 
@@ -82,7 +86,17 @@ One planner rule stays: extensions that were due precede a new epoch. It protect
 [The design page](../docs/design/registry.md#conflicting-copies) lists the conflicts that still need an operator. The last of them is new for extensions: a restored registry used to sign the same steps again, and now signs one long extension.
 A keyper tells the registry of each entry that the registry lacks, so the window is about two round trips. It has no test.
 
+A node that has discarded lost entries can fetch them again from another that has not done so yet, and then restarts once more. It serves none of them. That happened in one of 18 runs under the race detector.
+
 The count of keypers that dispute the exchange's key returns only with their pending approvals. Those of proposals that a later commit has dropped are lost with the log.
+
+## On separate processes
+
+Seven keypers, five registry nodes and three gateways ran under 20 bids/s, with 4 s epochs, on a busy machine. Each cycle copied four or five registry disks, added an approval, killed five keypers, later killed everything,
+and restored the copies. The gateways and the last two keypers returned 0.8 to 4 s after the rest.
+
+After the fix for released rounds, 20 cycles changed no served assignment and lost no approval and no acknowledged bid. Three nodes had a leader 2.1 to 5.3 s after a restart with two down.
+A node-by-node upgrade from c8ecc101 in random order had no late round.
 
 ## Tests
 

@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -162,6 +165,33 @@ func TestThreeRegistryNodesResumeOnceTheyHaveReadTheKeypers(t *testing.T) {
 			startNodes(c.keypers[2])
 			c.WaitUntil("a leader", func() bool { return hasLeader(running...) })
 			c.waitForServedAssignment(c.gateways[0], c.requestEpochAfter(before).Assignment.FirstRound)
+		})
+	}
+}
+
+func TestEachLeaderOfTheRegistryRecordsItsTermAtTheKeypers(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	registry := c.registries[0]
+	var reader *quorum.Client
+	c.keypers[0].Setup = func(runtime *node.Runtime) error {
+		err := c.keypers[0].setUp(runtime)
+		reader = quorum.NewClient(runtime, c.keypers[0].follower)
+		return err
+	}
+	c.startAll()
+	register := quorum.NewRegister(reader, quorum.Config[*peerpb.RegistryRecord]{
+		Group: quorum.RegistryGroup, Name: "record",
+		Merge: func(a, b *peerpb.RegistryRecord) *peerpb.RegistryRecord {
+			return &peerpb.RegistryRecord{Term: max(a.GetTerm(), b.GetTerm())}
+		},
+	})
+	for range 2 {
+		stopNodes(registry)
+		startNodes(registry)
+		c.WaitUntil("the record of the leader's term", func() bool {
+			record, err := register.Fetch(t.Context())
+			return err == nil && hasLeader(registry) && record.GetTerm() == registry.runtime.GetStatus().GetRaftTerm()
 		})
 	}
 }

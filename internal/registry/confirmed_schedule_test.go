@@ -353,10 +353,11 @@ func TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry(t *te
 	_, err := client.ListRosterProposals(t.Context(), connect.NewRequest(&tuvalov1.ListRosterProposalsRequest{}))
 	require.ErrorContains(t, err, "too few keypers are known to have stored it")
 	c.restoreWithoutUnstoredSchedule(holdWrites, restoreBackup)
-	wipeNodes(added...)
-	startNodes(added...)
 
 	c.checkGatewayFollows(lost)
+	// Before that, an empty node could fetch the lost entries from the gateway, and both would set themselves up again at any time.
+	wipeNodes(added...)
+	startNodes(added...)
 	c.WaitUntil("the roster is confirmed", func() bool { return gateway.countServedRosterChanges() == 1 })
 	c.checkTriggersAndProbes(gateway)
 }

@@ -256,6 +256,38 @@ func TestFollowerRefusesForgedAndContradictoryUpdates(t *testing.T) {
 	}
 }
 
+// Neither node has the other's last entry, so the shorter history may be one that a restore has lost.
+func TestFollowersMixNoHistoriesThatTheyCannotCompare(t *testing.T) {
+	t.Parallel()
+	const shortCount, longCount = 20, 100
+	c := newFixture(t, 1, 1, 10)
+	short, long := c.gateways[0], c.keypers[0]
+	long.isPassive = true
+	c.blockLinks(short, long)
+	startNodes(short, long)
+	c.importHistory(short, shortCount)
+	require.NoError(t, long.follower.Import(&peerpb.ScheduleUpdate{
+		Entries: []*peerpb.ScheduleEntry{c.signEntry(0, getFirstRound(0)), c.signEntry(longCount-1, getFirstRound(longCount-1))},
+	}))
+	c.restoreLinks()
+	importFrom := func(n, peer *testNode, request *peerpb.ScheduleRequest) error {
+		request.Head = n.follower.GetHead()
+		var update *peerpb.ScheduleUpdate
+		c.WaitUntil("a response", func() bool {
+			var err error
+			update, err = transport.NewCall[peerpb.ScheduleUpdate](n.runtime.Mesh, transport.KindScheduleFetch, request)(t.Context(), peer.Identity)
+			return err == nil
+		})
+		return n.follower.Import(update)
+	}
+	gapRequest := &peerpb.ScheduleRequest{Selector: &peerpb.ScheduleRequest_FirstIndex{FirstIndex: 1}}
+	require.ErrorContains(t, importFrom(long, short, gapRequest), "may be of another history")
+	require.ErrorContains(t, importFrom(short, long, &peerpb.ScheduleRequest{}), "may be of another history")
+
+	short.follower.MarkConfirmed(short.follower.GetHead())
+	c.requireEntry(long, shortCount/2)
+}
+
 func TestCallFailsOverFromASilentPeer(t *testing.T) {
 	t.Parallel()
 	c := newFixture(t, 1, 2, 10)

@@ -134,8 +134,9 @@ func (s *server) importSchedule() error {
 	if entryCount > own.GetEntryCount() {
 		first := max(own.GetEntryCount(), entryCount-min(entryCount, registrysync.BatchEntryCount))
 		newest, err := s.ReadEntries(first, registrysync.BatchEntryCount)
-		if err == nil && first > 0 && own.GetEntryCount() == 0 {
-			update.Entries, err = s.ReadEntries(0, 1)
+		if err == nil && first > 0 {
+			// An empty follower needs entry 0. Any other compares its last entry, which a peer may have supplied.
+			update.Entries, err = s.ReadEntries(max(own.GetEntryCount(), 1)-1, 1)
 		}
 		if err != nil {
 			return err

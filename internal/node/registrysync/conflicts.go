@@ -72,6 +72,38 @@ func (f *Follower) contradictsHead(head *peerpb.ScheduleHead, mayReadDisk bool) 
 		differ(normalizedHash, head.GetAssignmentHash()) || differ(digest, head.GetAssignmentDigest())
 }
 
+// addHistoryCounts tells the sender of head how far update is known to be of its own history.
+func (f *Follower) addHistoryCounts(update *peerpb.ScheduleUpdate, head *peerpb.ScheduleHead) {
+	update.ConfirmedCount = new(f.GetConfirmedMark().EntryCount)
+	if _, digest := f.computeAssignmentHashes(head.GetEntryCount(), true); digest != nil && bytes.Equal(digest, head.GetAssignmentDigest()) {
+		update.MatchedCount = head.GetEntryCount()
+	}
+}
+
+// countRelatedEntries returns how many of the first entries of update are known to be of the history of current.
+//
+// A node fetches the newest entries first and the gap before them later, so neither of two nodes need hold the other's
+// last entry. If it mixed their histories, a mark would later confirm a lost entry together with the newest one.
+func (f *Follower) countRelatedEntries(current *view, update *peerpb.ScheduleUpdate) int {
+	if update.ConfirmedCount == nil {
+		return len(update.GetEntries())
+	}
+	// Both nodes have the same first sharedCount entries.
+	ownCount := current.getEntryCount()
+	sharedCount := max(update.GetMatchedCount(), min(update.GetConfirmedCount(), f.GetConfirmedMark().EntryCount))
+	head := update.GetHead()
+	if _, digest := f.computeAssignmentHashes(head.GetEntryCount(), false); digest != nil && bytes.Equal(digest, head.GetAssignmentDigest()) {
+		sharedCount = max(sharedCount, head.GetEntryCount())
+	}
+	for count, entry := range update.GetEntries() {
+		index := entry.GetAssignment().GetIndex()
+		if sharedCount < ownCount && index >= max(sharedCount, min(update.GetConfirmedCount(), ownCount)) && index > 0 {
+			return count
+		}
+	}
+	return len(update.GetEntries())
+}
+
 func (h *heads) setConflict(peer network.Identity, isConflicting bool) {
 	if isConflicting {
 		h.conflicts.Store(peer, true)

@@ -196,7 +196,12 @@ func (f *Follower) fetchEntries(ctx context.Context, first uint64) (fetched []*n
 	}
 	if f.store.source != nil {
 		// After an error, the peers are asked below.
-		messages, _ := f.store.source.ReadEntries(first, BatchEntryCount)
+		// The import compares this node's last entry first, so a log that a restore has superseded fills no gap.
+		messages, _ := f.store.source.ReadEntries(f.GetEntryCount()-1, 1)
+		if len(messages) > 0 {
+			requested, _ := f.store.source.ReadEntries(first, BatchEntryCount)
+			messages = append(messages, requested...)
+		}
 		if entries, _ := f.importUpdate(&peerpb.ScheduleUpdate{Entries: messages}); keep(entries) {
 			return fetched
 		}

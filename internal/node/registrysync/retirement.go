@@ -43,6 +43,12 @@ func (s retirementService) GetErasure(
 			}
 			update.Entries = append(update.Entries, encodeEntry(entry))
 		}
+		// The comparison may read a file for an anonymous caller.
+		if err := f.lookupSemaphore.Acquire(ctx, 1); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
+		defer f.lookupSemaphore.Release(1)
+		f.addHistoryCounts(update, head)
 		update.Erasure = current.erasure.Encode()
 	}
 	return connect.NewResponse(update), nil
@@ -72,7 +78,7 @@ func (f *Follower) runRetirementCheck(ctx context.Context) error {
 			protolimit.ClientOption,
 			connect.WithReadMaxBytes(maxRetirementUpdateSize),
 		)
-		response, err := service.GetErasure(ctx, connect.NewRequest(f.GetHead()))
+		response, err := service.GetErasure(ctx, connect.NewRequest(f.addHashes(f.GetHead())))
 		if err == nil {
 			err = f.Import(response.Msg)
 		}

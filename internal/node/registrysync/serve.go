@@ -38,6 +38,7 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 	if f.contradictsHead(head, true) {
 		return proto.Marshal(&peerpb.ScheduleUpdate{IsConflicting: true})
 	}
+	f.addHistoryCounts(update, head)
 	update.RosterChanges = encodeChangesAfter(current.chain, head.GetRosterVersion())
 	switch selector := request.GetSelector().(type) {
 	case *peerpb.ScheduleRequest_Round:

@@ -62,6 +62,9 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 		},
 	)
 	if found {
+		if own := next.recent[position].Assignment.Assignment; own != new(convert.Reader).ReadAssignment(message.GetAssignment()).Assignment {
+			return nil, fmt.Errorf("assignment %d: %w", own.Index, errConflict)
+		}
 		return next.recent[position], nil
 	}
 	entry, err := schedule.VerifyEntry(next.chain, message)
@@ -103,7 +106,12 @@ func (f *Follower) importUpdate(update *peerpb.ScheduleUpdate) (entries []*netwo
 	defer f.updateMutex.Unlock()
 	next := *f.view.Load()
 	next.chain, err = extendChain(next.chain, update.GetRosterChanges())
-	for _, message := range update.GetEntries() {
+	relatedCount := f.countRelatedEntries(&next, update)
+	for count, message := range update.GetEntries() {
+		if count == relatedCount {
+			err = fmt.Errorf("assignment %d may be of another history than this node's", message.GetAssignment().GetIndex())
+			break
+		}
 		var entry *network.ScheduleEntry
 		if entry, err = f.addEntry(&next, message); err != nil {
 			break

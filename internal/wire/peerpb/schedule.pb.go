@@ -323,7 +323,11 @@ type ScheduleUpdate struct {
 	// The sender holds another roster or assignment than the head of the request.
 	IsConflicting bool `protobuf:"varint,5,opt,name=is_conflicting,json=isConflicting,proto3" json:"is_conflicting,omitempty"`
 	// The sender is a registry node that has fetched, since its start, all that was confirmed before.
-	IsCurrent     bool `protobuf:"varint,6,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	IsCurrent bool `protobuf:"varint,6,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// The number of entries that the sender knows to be confirmed. It is absent below wire level 5.
+	ConfirmedCount *uint64 `protobuf:"varint,8,opt,name=confirmed_count,json=confirmedCount,proto3,oneof" json:"confirmed_count,omitempty"`
+	// The `entry_count` of the request's head if the sender has the same last assignment, and otherwise 0.
+	MatchedCount  uint64 `protobuf:"varint,9,opt,name=matched_count,json=matchedCount,proto3" json:"matched_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +402,20 @@ func (x *ScheduleUpdate) GetIsCurrent() bool {
 		return x.IsCurrent
 	}
 	return false
+}
+
+func (x *ScheduleUpdate) GetConfirmedCount() uint64 {
+	if x != nil && x.ConfirmedCount != nil {
+		return *x.ConfirmedCount
+	}
+	return 0
+}
+
+func (x *ScheduleUpdate) GetMatchedCount() uint64 {
+	if x != nil {
+		return x.MatchedCount
+	}
+	return 0
 }
 
 type ScheduleEntry struct {
@@ -625,7 +643,7 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x04H\x00R\x05round\x121\n" +
 	"\x14omit_repeated_epochs\x18\x91\x01 \x01(\bR\x12omitRepeatedEpochsB\n" +
 	"\n" +
-	"\bselector\"\xc2\x02\n" +
+	"\bselector\"\xa9\x03\n" +
 	"\x0eScheduleUpdate\x12>\n" +
 	"\x0eroster_changes\x18\x01 \x03(\v2\x17.tuvalo.v1.RosterChangeR\rrosterChanges\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tuvalo.peer.v1.ScheduleEntryR\aentries\x129\n" +
@@ -633,7 +651,10 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x04head\x18\x04 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleHeadR\x04head\x12%\n" +
 	"\x0eis_conflicting\x18\x05 \x01(\bR\risConflicting\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x06 \x01(\bR\tisCurrentJ\x04\b\a\x10\b\"|\n" +
+	"is_current\x18\x06 \x01(\bR\tisCurrent\x12,\n" +
+	"\x0fconfirmed_count\x18\b \x01(\x04H\x00R\x0econfirmedCount\x88\x01\x01\x12#\n" +
+	"\rmatched_count\x18\t \x01(\x04R\fmatchedCountB\x12\n" +
+	"\x10_confirmed_countJ\x04\b\a\x10\b\"|\n" +
 	"\rScheduleEntry\x12;\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1b.tuvalo.v1.SignedAssignmentR\n" +
@@ -713,6 +734,7 @@ func file_tuvalo_peer_v1_schedule_proto_init() {
 		(*ScheduleRequest_FirstIndex)(nil),
 		(*ScheduleRequest_Round)(nil),
 	}
+	file_tuvalo_peer_v1_schedule_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

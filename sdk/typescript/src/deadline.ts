@@ -1,8 +1,12 @@
 // Timeouts and cancellation. No timer or listener outlives its call, so a client needs no close method.
+import { Code, ConnectError } from "@connectrpc/connect";
 import { getMessage, TimeoutError } from "./errors.js";
 
 /** A longer delay overflows setTimeout, which then fires at once. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
+
+/** How long a node's "unavailable", which names a cause, is reported in place of failed connections to other nodes. */
+const ANSWER_LIFETIME_MS = 10_000;
 
 /** Shared memory that never changes, so every wait for it times out. */
 let waitCell: Int32Array | undefined;
@@ -29,6 +33,7 @@ function removeFollower(signal: AbortSignal, scope: Scope): void {
 export class Scope {
   /** The latest failure of a node, which a timeout reports. */
   #lastError: Error | undefined;
+  #answeredAtMs = -Infinity;
   #failureSource: Scope | undefined;
   readonly #controller = new AbortController();
   readonly #parent: AbortSignal | undefined;
@@ -46,6 +51,11 @@ export class Scope {
 
   recordFailure(nodeName: string, cause: unknown): void {
     this.#failureSource = undefined;
+    // Connect wraps a failed connection, and gives a node's own error no cause.
+    const isConnectionFailure = cause instanceof ConnectError && cause.cause !== undefined;
+    if (isConnectionFailure && performance.now() - this.#answeredAtMs < ANSWER_LIFETIME_MS) return;
+    const isAnswer = !isConnectionFailure && cause instanceof ConnectError && cause.code === Code.Unavailable;
+    this.#answeredAtMs = isAnswer ? performance.now() : -Infinity;
     this.#lastError = new Error(`${nodeName}: ${getMessage(cause)}`, { cause });
   }
 
