@@ -21,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -279,4 +280,34 @@ func TestBidIsRefusedAsTooLateOnlyOnceTheCloseIsConfirmed(t *testing.T) {
 	verdict, err := submitAtGateway(r.ctx, leader, r.refused)
 	require.Error(t, err, "the verdict is %v", verdict)
 	r.closeRound(r.deposed)
+}
+
+// The second generation lacks the bid and refuses it. The third starts from a backup of the first.
+func TestRecoveryFromAnEarlierGenerationStoresNoRefusedBid(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	r.submitBids()
+	withoutBid := r.copyRunningGateways()
+	sealed, err := r.client.Seal(r.ctx, r.TraderKey, r.Genesis.GetDueRound(time.Now().Add(4*time.Second)), []byte(payload))
+	require.NoError(t, err)
+	fetchVerdict := func() (verdict *tuvalov1.Verdict) {
+		wait.Until(t, func() (err error) {
+			verdict, err = submitAtGateway(r.ctx, &devnettest.InProcessNode{Node: r.gateways[0]}, sealed)
+			return err
+		})
+		return verdict
+	}
+	restoreGateways := func(backup string) {
+		r.restartNodes(r.gateways, func(node *devnet.Node) { r.restoreDisk(node, backup) })
+		r.waitUntilCurrent(r.gateways)
+	}
+	require.NotNil(t, fetchVerdict().GetReceipt())
+	withBid := r.copyRunningGateways()
+	r.fetchRoot(sealed.Round)
+	restoreGateways(withoutBid)
+	require.Equal(t, tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE, fetchVerdict().GetRefusal().GetReason())
+	restoreGateways(withBid)
+	verdict := fetchVerdict()
+	require.True(t, r.fetchAnswers(r.gateways[0], r.client).IncompleteRounds.Contains(sealed.Round))
+	knownbug.ExpectFailure(t, "a backup from before an earlier recovery brings the bid back", func(t require.TestingT) { require.Nil(t, verdict.GetReceipt()) })
 }
