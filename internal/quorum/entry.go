@@ -11,8 +11,9 @@ import (
 
 const (
 	// MaxValueSize bounds the encoding of a register's value.
-	MaxValueSize = 256 << 10
-	maxNameSize  = 32
+	MaxValueSize   = 256 << 10
+	maxNameSize    = 32
+	maxFenceLength = 4
 	// maxVersionCount bounds the sessions that an entry names: two for each gateway of a market.
 	maxVersionCount = 2 * network.MaxGateways
 )
@@ -36,6 +37,8 @@ func checkEntry(e *entry) error {
 			len(e.GetGroup()), len(e.GetSigner()), len(e.GetSignature()))
 	case e.GetName() == "" || len(e.GetName()) > maxNameSize:
 		return fmt.Errorf("register name has %d bytes, expected 1 to %d", len(e.GetName()), maxNameSize)
+	case len(e.GetFence()) > maxFenceLength:
+		return fmt.Errorf("fence has %d numbers, expected at most %d", len(e.GetFence()), maxFenceLength)
 	case len(e.GetValue()) > MaxValueSize || len(e.GetMergedVersions()) > maxVersionCount:
 		return fmt.Errorf("entry of register %q has %d bytes and %d merged versions, expected at most %d and %d",
 			e.GetName(), len(e.GetValue()), len(e.GetMergedVersions()), MaxValueSize, maxVersionCount)
@@ -60,7 +63,10 @@ func includesEntry(e, other *entry) bool {
 
 func computeDigest(networkID network.Hash, e *entry) network.Hash {
 	builder := digest.New("tuvalo/register/v1").AddFixed(networkID[:]).AddVariable(e.GetGroup()).AddVariable([]byte(e.GetName())).
-		AddVariable(e.GetSigner()).AddVariable(e.GetValue())
+		AddVariable(e.GetSigner()).AddVariable(e.GetValue()).AddUint64(uint64(len(e.GetFence())))
+	for _, number := range e.GetFence() {
+		builder.AddUint64(number)
+	}
 	for _, listed := range listVersions(e) {
 		builder.AddUint64(listed.GetSession()).AddUint64(listed.GetSequence())
 	}

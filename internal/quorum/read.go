@@ -10,12 +10,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// checkAnswer fails if the keyper knows of a takeover after serving, or, for a query, of members that this node would not trust.
+// checkAnswer fails if the keyper knows of a takeover after serving, or of members whose entries this node would not trust.
 func (c *Client) checkAnswer(serving *network.Roster, request *peerpb.QuorumRequest, answer *peerpb.QuorumResponse) error {
 	if answer.GetCommitteeVersion() > serving.Version {
 		return fmt.Errorf("its serving committee is that of roster version %d, expected %d", answer.GetCommitteeVersion(), serving.Version)
 	}
-	if own := c.topology.GetRosterVersion(); request.GetQuery() != nil && answer.GetRosterVersion() > own {
+	if own := c.topology.GetRosterVersion(); (request.GetQuery() != nil || len(answer.GetEntries()) > 0) && answer.GetRosterVersion() > own {
 		return fmt.Errorf("it has roster version %d, expected %d", answer.GetRosterVersion(), own)
 	}
 	return nil

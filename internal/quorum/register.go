@@ -38,6 +38,8 @@ type Config[T proto.Message] struct {
 	Merge func(a, b T) T
 	// Check refuses a value that another node has signed. It may be nil.
 	Check func(T) error
+	// GetFence returns the numbers by which a value supersedes another writer's. It may be nil.
+	GetFence func(T) []uint64
 	// CallOlderKeyper replaces a write to a keyper without registers. It may be nil.
 	CallOlderKeyper func(ctx context.Context, keyper network.Identity, value T) error
 }
@@ -101,7 +103,7 @@ func (r *Register[T]) Write(ctx context.Context, value T, durability Durability)
 	return r.Get(), err
 }
 
-// WriteBlind is Write without the holders' values, so that neither side checks a signature.
+// WriteBlind is Write, but merges only the holders' values with a higher fence. Normally neither side then checks a signature.
 // The entries of ended sessions stay at the keypers until some member calls Write or Read.
 func (r *Register[T]) WriteBlind(ctx context.Context, value T, durability Durability) error {
 	return r.writeValue(ctx, value, durability, false)
@@ -139,6 +141,9 @@ func (r *Register[T]) signValue(value T) (*entry, error) {
 	next := &entry{
 		Group: r.config.Group[:], Name: r.config.Name, Value: encoded, Signer: signer[:], MergedVersions: slices.Clone(r.mergedVersions),
 		Version: &version{Session: r.session, Sequence: r.signed.GetVersion().GetSequence() + 1},
+	}
+	if r.config.GetFence != nil {
+		next.Fence = r.config.GetFence(merged)
 	}
 	signature := network.Sign(r.client.key, computeDigest(r.client.networkID, next))
 	next.Signature = signature[:]

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,11 @@ func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload 
 	// These follow the write. So a fetch or a handover that has missed the entry precedes them, and they show it.
 	response.FetchToken = s.fetchToken.Load()
 	response.Entries, response.RosterVersion = s.storage.findEntries(query), s.client.topology.GetRosterVersion()
+	if e := request.GetEntry(); query == nil {
+		response.Entries = slices.DeleteFunc(s.storage.findEntries(&peerpb.QuorumQuery{Group: e.GetGroup(), Name: e.GetName()}), func(held *entry) bool {
+			return slices.Compare(held.GetFence(), e.GetFence()) <= 0
+		})
+	}
 	if serving, err := s.client.GetServingCommittee(); err == nil {
 		response.CommitteeVersion = serving.Version
 	}

@@ -25,6 +25,9 @@ const recordName = "record"
 func newRecordRegister(keypers *quorum.Client, mesh transport.Caller, market network.Hash) *quorum.Register[*record] {
 	return quorum.NewRegister(keypers, quorum.Config[*record]{
 		Group: quorum.Group(market), Name: recordName, Merge: mergeRecords, Check: checkRecord,
+		GetFence: func(value *record) []uint64 {
+			return []uint64{value.GetNumber(), value.GetGroupId(), value.GetFenceTerm()}
+		},
 		CallOlderKeyper: func(ctx context.Context, keyper network.Identity, value *record) error {
 			_, err := transport.NewCall[durationpb.Duration](mesh, transport.KindGatewayRecordCopy, value)(ctx, keyper)
 			return err
@@ -94,6 +97,8 @@ func (p *keyperPositions) confirmRecord(ctx context.Context, known *record, appl
 func (c *Client) runKeyperCalls(ctx context.Context) error {
 	return c.keyperPacer.run(ctx, func() (time.Duration, error) {
 		err := c.positions.confirmRecord(ctx, c.getRecord(), c.group.ListTermStarts())
+		// Only the keypers know of a higher generation or fence if the registry is restored and has not read them yet.
+		c.learnRecord(c.positions.record.Get())
 		return c.positions.record.GetSpacing(), err
 	})
 }

@@ -11,7 +11,12 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -48,4 +53,34 @@ func TestBackupDoesNotBringBackALiftedMinimum(t *testing.T) {
 	require.NoError(t, r.recordBid(r.ctx, 100))
 	r.restartNodes(restored, func(node *devnet.Node) { r.restoreDisk(node, backup) })
 	r.checkInvariants()
+}
+
+// A registry that is restored during an outage of the keypers lacks the claim, and still confirms running gateways.
+func TestClaimThatOnlyTheKeypersHoldStopsTheReceipts(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 3), "", 1)
+	fetchVerdict := func() (*tuvalov1.Verdict, error) {
+		sealed, err := r.client.Seal(r.ctx, r.TraderKey, r.Genesis.GetDueRound(time.Now())+100, []byte(payload))
+		require.NoError(t, err)
+		return submitAtGateway(r.ctx, &devnettest.InProcessNode{Node: r.gateways[0]}, sealed)
+	}
+	r.waitUntilCurrent(r.gateways)
+	r.gateways[2].Stop()
+	claim := &peerpb.GenerationRecord{Number: 1, GroupId: 1}
+	var register *quorum.Register[*peerpb.GenerationRecord]
+	devnettest.RequireServer(t, network.RoleGateway, r.gateways[2].Config, node.NewEnvironment(), func(runtime *node.Runtime) error {
+		follower, err := registrysync.New(registrysync.NewConfig(runtime))
+		register = quorum.NewRegister(quorum.NewClient(runtime, follower), quorum.Config[*peerpb.GenerationRecord]{
+			Group: quorum.Group(runtime.MarketID), Name: "record", Merge: func(_, _ *peerpb.GenerationRecord) *peerpb.GenerationRecord { return claim },
+			GetFence: func(*peerpb.GenerationRecord) []uint64 { return []uint64{claim.GetNumber()} },
+		})
+		return err
+	})
+	wait.Until(t, wait.NewCheck("a receipt", func() bool {
+		verdict, _ := fetchVerdict()
+		return verdict.GetReceipt() != nil
+	}))
+	wait.Until(t, func() error { return register.WriteBlind(r.ctx, claim, quorum.Synced) })
+	verdict, err := fetchVerdict()
+	require.Error(t, err, "the verdict is %v", verdict)
 }

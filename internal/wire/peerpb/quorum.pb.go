@@ -87,8 +87,10 @@ type QuorumEntry struct {
 	Value          []byte           `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	Signer         []byte           `protobuf:"bytes,6,opt,name=signer,proto3" json:"signer,omitempty"`
 	Signature      []byte           `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A write without a query returns the entries whose fence is lexicographically higher.
+	Fence         []uint64 `protobuf:"varint,8,rep,packed,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuorumEntry) Reset() {
@@ -166,6 +168,13 @@ func (x *QuorumEntry) GetSigner() []byte {
 func (x *QuorumEntry) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *QuorumEntry) GetFence() []uint64 {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -453,7 +462,7 @@ const file_tuvalo_peer_v1_quorum_proto_rawDesc = "" +
 	"\x1btuvalo/peer/v1/quorum.proto\x12\x0etuvalo.peer.v1\"E\n" +
 	"\rQuorumVersion\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x84\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9a\x02\n" +
 	"\vQuorumEntry\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -461,7 +470,8 @@ const file_tuvalo_peer_v1_quorum_proto_rawDesc = "" +
 	"\x0fmerged_versions\x18\x04 \x03(\v2\x1d.tuvalo.peer.v1.QuorumVersionR\x0emergedVersions\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
 	"\x06signer\x18\x06 \x01(\fR\x06signer\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"\x96\x01\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\x12\x14\n" +
+	"\x05fence\x18\b \x03(\x04R\x05fence\"\x96\x01\n" +
 	"\rQuorumRequest\x121\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1b.tuvalo.peer.v1.QuorumEntryR\x05entry\x12\x1f\n" +
 	"\vawaits_sync\x18\x02 \x01(\bR\n" +
