@@ -1,4 +1,4 @@
-# A recovery after a simultaneous restart of the registry marks every scheduled round (open)
+# A recovery after a simultaneous restart of the registry marked every scheduled round
 
 **Found by** a model that checked records of requests. It was a documented limit.
 
@@ -37,7 +37,7 @@ reservations in the keypers' memory, and take no more until it has withdrawn the
 
 A mistake in it would lose bids without a mark, whereas the bug marks intact rounds. It became the third attempt.
 
-**Tests.** `TestRollingRestartOfTheRegistryMarksNoFurtherRounds`, and two expected failures: `TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore` and `TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives`.
+**Tests.** `TestRollingRestartOfTheRegistryMarksNoFurtherRounds`, and two that were expected failures until the fix below: `TestRestartOrRestoreOfTheRegistryMarksNoFurtherRounds` and `TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives`.
 
 **The second attempt: the keypers' memory.** A second reader, a model that wrote none of this, thought that the argument needs a restart of the keypers. In a prototype, each confirmation
 took the reservations to the keypers, and a starting registry node adopted them. Both expected failures disappeared. But keypers that are cut off keep their memory too:
@@ -61,3 +61,9 @@ The last two rules passed the older test of run B, so that test alone would have
 cut them off for as long as they are down in A, and take the backup after the shutdown. Then cut the keypers off, start the registry, and let the gateways return and take the distant bid.
 After their loss and the restore, every disk and every keyper is as in A, whatever was handed over. A fix must therefore refuse that bid, as the first rule does,
 although bids [are acknowledged in an outage of the keypers](../../docs/guides/runbook.md#region-outage). By reading, even that rule is unsafe if the process in between is of the previous version, which withdraws nothing.
+
+**The fix** forbids run B, but needs only `n − t + 1` keypers for that: they [sync each reservation](../keyper-witness.md) before its bid is proposed. A recovery reads them if no registry majority remembers.
+Both tests marked about 36,000 rounds before. A reservation that counted without them, under a lifted minimum or with keypers of the previous version, raises a round in the registry's record,
+and a recovery marks everything up to that. `TestRecoveryMarksARoundThatWasReservedDuringAnOutageOfKeypers` covers the default and the lifted minimum.
+
+The price is the one foreseen above. If the keypers are restored as well as the registry, a distant round can go unmarked, where every round was marked before. That takes more faulty keypers than the reservation's holders tolerate.

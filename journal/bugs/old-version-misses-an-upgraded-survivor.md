@@ -19,3 +19,6 @@ and it drops their Raft messages and fence requests, which the network could do 
 **Fix.** The old gateways now name the survivor as the newest replica, and a recovery there asks to upgrade them first.
 
 **Test.** `replication.TestRestoredMembersOfAnOldVersionSurveyTheUpgradedSurvivor`, which was an expected failure.
+
+The registry also refuses the claim of a gateway that cannot read the market's recorded format, which holds even if the survivor is down.
+The test is `registry.TestClaimOfAGatewayThatCannotReadTheMarketsFormatIsRefused`. A gateway of c8ecc101 reports that refusal only as too few answers of the registry.

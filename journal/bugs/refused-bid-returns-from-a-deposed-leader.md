@@ -23,14 +23,21 @@ A model that read the third version found a shorter way. A gateway reported only
 that replaced the bid, the next start was too late a bound, and two elections sufficed. A gateway now reports its last 12 starts, finds them in its log after a restart,
 and as leader also sends them with every periodic report.
 
-**What remains,** by reading. The record is bounded, so it lacks the start if the absent voters, or the other absent gateways, together need more than ten.
+**What remained,** by reading. The record was bounded, so it lacked the start if the absent voters, or the other absent gateways, together need more than ten.
 It also lacks one for a survivor that was itself restored from a backup, or after 12 elections of which the registry heard nothing. The round is marked in each case.
-`witness.TestRecordKeepsTheStartsOfMoreThanTenAbsentGateways` is an expected failure that shows the missing start in the first case.
 
-By reading, a recovery from a disk of an earlier generation brings back that generation's bids, in marked rounds.
+**The fourth version keeps every start.** Three versions had guessed which starts a survivor would need, to keep the record small. But only the record travels with each receipt.
+The starts now have their own [register at the keypers](../keyper-witness.md), written once per election, and the selection is deleted. The register holds the last 5,000, and the registry's record the last 44.
 
-**Cost.** Up to 32 small entries in the registry's record, or 44 during a recovery, and one for each gateway without a vote.
+A refusal as too late was also confirmed only under a long cutoff margin. Gateways that were cut off from the registry could thus refuse a bid in a term of which no witness knew. Each one is confirmed now.
 
-**Test.** `recoverytest.TestRecoveryFromADeposedLeaderStoresNoRefusedBid`, `witness.TestRecordKeepsTheStartOfADeposedLeadersSuccessor` and `witness.TestKeypersReturnTheTermStartsThatEnoughOfThemHold` failed before their fixes.
-So did `recoverytest.TestRecoveryFromANonVotingGatewayAfterManyElectionsStoresNoRefusedBid`, `TestRecoveryFromARemovedGatewayAfterManyElectionsStoresNoRefusedBid` and `TestRecoveryAfterAnUnreportedTermStoresNoRefusedBid`.
-`witness.TestRecordKeepsTheStartThatANonVotingGatewayNeeds` and `replication.TestAppliedTermStartsAreTheLastOnesOfTheGeneration` test the parts.
+By reading, a start is still lost if more than 44 elections follow it while the keypers are away, the logs are compacted past it, and every gateway restarts.
+
+**Open: a survivor of an earlier generation.** A first recovery loses an acknowledged bid, and the market refuses it as too late. A second recovery from a backup of the first generation brings it back.
+The round is marked throughout. The survivor has applied that bid, so no truncation removes it, and dropping it would destroy the only copy of an acknowledged bid.
+We tried to answer `EXPIRED`, which means "no longer known", for every marked round. That gives a false cause, and `TestRecoveryFromADeposedLeaderStoresNoRefusedBid` failed, because a final refusal became an unknown one.
+A fix needs a refusal that names the mark. `recoverytest.TestRecoveryFromAnEarlierGenerationStoresNoRefusedBid` is the expected failure.
+
+**Tests,** all in `recoverytest` and all of a client's answer. `TestRecoveryFromADeposedLeaderStoresNoRefusedBid`, `TestRecoveryFromANonVotingGatewayAfterManyElectionsStoresNoRefusedBid`,
+`TestRecoveryFromARemovedGatewayAfterManyElectionsStoresNoRefusedBid` and `TestRecoveryAfterAnUnreportedTermStoresNoRefusedBid` failed before their fixes. So did
+`TestBidIsRefusedAsTooLateOnlyOnceTheCloseIsConfirmed` and `TestRecoveryFromARestoredBackupAfterManyElectionsStoresNoRefusedBid`. With 13 elections the latter passed without the fix, so it holds 26.

@@ -25,8 +25,12 @@ Three conditions keep the former rule of four voters:
 - The roster replaces R, S or T, or adds two voters. Two changes then give a majority that shares no node with R, S and T, and R may have forgotten both.
 
 At first any difference from the roster kept that rule, also the usual one: the dead X is being replaced by N. But X, Y and N are a majority of no membership on the way to that roster.
-R now computes the worst such membership, and resumes if the running voters are at least half of it. The other replacements would need a leader that has each change of the voters
-recorded at the registry before the next. That was not built.
+R now computes the worst such membership, and resumes if the running voters are at least half of it. The other replacements need a leader that has each membership
+recorded at the registry before the next change, which it does from format 5 on. If R, S or T knows the recorded version, they have forgotten at most one change.
+`TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced` was an expected failure until then.
+
+The first version waited for the keypers too. Two tests then hung, which replaced a gateway during their outage, and a wiped gateway would not have regained its vote. A membership now needs only the registry, like a fence.
+By reading, two leaders remain possible if the registry is restored to before two changes that the keypers missed, R is restored too, and both sides are elected before either reports.
 
 A model that tested this found that a reachable fourth voter made it worse: with a hung disk, or with links to R alone, its uncommitted tail set a floor that no
 candidate could reach. Under the same conditions R now gives up its floor after a second, because the record covers every entry that matters.
@@ -45,7 +49,7 @@ then wait for them, and the schedule must grow during their outage. Triggers nee
 **Tests.** `replication.TestWitnessedGroupResumesWhileTwoVotersAreDown`, `TestBareMajorityThatLacksAWitnessedCommandElectsNobody`,
 `TestWitnessedGroupResumesWhileOneOfTwoAbsentVotersIsBeingReplaced`, `TestForgottenReplacementElectsNoSecondLeader`, `gateway.TestStoppedGroupResumesAfterTheReplacementOfItsDeadVoter`,
 `replication.TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed`, `TestBareMajorityDoesNotWaitForALogThatCannotLead` and `recoverytest.TestMarketResumesAfterARestartDuringTheOutageOfARegion`.
-`replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown` is the expected failure of a group without a witness, and `TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced` that of a market.
+`replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown` is the expected failure of a group without a witness.
 
 **A second reader,** a model that wrote none of this, checked the argument on paper. The proof concerns only the election. The schedule could still grow without a leader, because its extensions are fixed steps, or a commit could need four nodes, or three and the keypers. Neither was built.
 

@@ -55,7 +55,7 @@ markets, and answers with the spacing that keeps it. The gateway follows the med
 A gateway that calls once a second never waited. A gateway that ignores its spacing does not raise that of the others.
 The tests are `witness.TestOneBusyMarketSendsFewCopiesAndIsNotSlowedByOthers` and `TestKeypersCopiesAreBoundedForAnyNumberOfBusyMarkets`.
 
-## What remains: no keyper remembers
+## What remained: no keyper remembers
 
 That is, most keypers have been down since the backups, were restored too, or crashed within the second before their write.
 
@@ -75,6 +75,14 @@ disks that a key change needs.
 `recoverytest.TestRestoreOfBothGroupsIsDetectedByKeypersThatAnswerLate`, `TestRestoreOfBothGroupsFromJustBeforeAnAcknowledgementIsDetected`,
 `witness.TestKeypersCopiesNeedNotBeEqualAndLiarsRaiseNothing`, and for the
 cost `recoverytest.TestGatewayStartsWithoutKeypersAfterARollingRestartOfTheRegistry` and `TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost`.
-What remains is the expected failure `TestRestoreOfBothGroupsIsDetectedAfterAnOutageOfTheKeypers`.
 
 **A second reader,** a model that wrote none of this, checked the argument on paper. The argument holds only if the keypers' disks are restored too. No promise requires receipts during an outage of the keypers, so the dropped attempt, no receipt without them, remains a fix. It would change the `quorum-outage` scenarios, which expect such receipts.
+
+## The fix for outages, crashes and wiped keypers
+
+The argument above overlooked a middle way between a threshold and no keyper at all. A receipt now needs `n − t + 1` keypers, which write [a signed record](../keyper-witness.md) before they answer.
+`recoverytest.TestRestoreOfBothGroupsIsDetectedAfterFaultsOfTheKeypers` lost a bid without a mark in each of its three cases before: all keypers killed just after the receipt, only the minimum running, and one holder wiped.
+`TestBidIsRefusedWithoutTheKeyperMinimumUnlessThatIsLifted` tests the cost.
+
+**Open: a power loss of the holders within 1.25 s,** with backups from the same time. A sync before each answer closes it, and [was built and measured](../keyper-witness.md#when-a-keyper-syncs):
+17.8 fsyncs per round against a limit of two. `quorum.TestWrittenValueSurvivesAnImmediatePowerLoss` is the expected failure.
