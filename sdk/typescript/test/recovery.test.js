@@ -49,6 +49,7 @@ test("a bid in an incomplete round causes a warning, and the round is refused un
   await assert.rejects(client.checkInclusion(receipt, OPTIONS), /may be incomplete.*acceptIncomplete/);
   const { included, root } = await client.checkInclusion(receipt, { ...OPTIONS, acceptIncomplete: true });
   assert.deepEqual([included, root.mayBeIncomplete], [true, true]);
+  await client.getRelease(receipt.round, OPTIONS);
   // Another process may have sent these bytes, and the exchange may have opened them before the recovery.
   await assert.rejects(client.submit(await parseBid(absent.bytes), OPTIONS), UnknownOutcomeError);
 });
