@@ -60,13 +60,15 @@ All four were found by reading, before any test ran. The next was not:
   and compares its own log in the same way. `TestFollowersMixNoHistoriesThatTheyCannotCompare` failed before. Both counts are unsigned, so a lying peer can still supply a lost entry for a gap if the registry nodes, which are asked first, are slow.
   Assignments that name their predecessor's hash would close that, but change what released clients verify.
 
-A second model tested the change on separate processes, and found three more:
+A second model tested the change on separate processes, and found five more:
 
 | Fault | Fix | Test that failed before |
 |---|---|---|
 | The minimum, lifted at one registry node, made every node serve assignments that no keyper held | Without the keypers, the second step counts only lifted nodes | `TestOnlyARegistryMajorityCanLiftTheMinimum` |
 | A bid for an unconfirmed round failed with a stopped keyper's "connection refused" | The client prefers a node's answer to a failed connection. Nodes refuse at once after 2 s without progress, and warn in their status | `TestClientNamesTheMissingConfirmationAndNotAStoppedKeyper` |
 | The list of proposals named an unconfirmed roster, so the client called the answer invalid | It is `unavailable`, with the cause | `TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry` |
+| A returning registry node restarted endlessly. It discarded only entries, which its log published again, and never its lost roster | Rosters go at once if the registry has confirmed a later version | `TestReturningRegistryNodeDiscardsARosterThatTheOthersHaveReplaced` |
+| With a scheduled committee down, a roster took effect but could not be confirmed | The check before an approval covers every committee that must store it | `TestApprovalIsRefusedWhileTheScheduledSuccessorsAreDown` |
 
 ## What was deleted
 

@@ -120,6 +120,11 @@ func (c *Client) CheckMinimum() error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, err)
 	}
+	return c.CheckCommittee(committee)
+}
+
+// CheckCommittee is CheckMinimum for any committee, whether or not the minimum is lifted.
+func (c *Client) CheckCommittee(committee *network.Roster) error {
 	return checkCount(committee, len(listKeypers(committee, c.isResponsive)), getMinimum(committee), nil)
 }
 

@@ -78,17 +78,38 @@ func (c *confirmer) copyProposal(ctx context.Context, proposal *schedule.Proposa
 
 // confirm makes one attempt at both steps.
 func (c *confirmer) confirm(ctx context.Context, sendCopy registrysync.CopyCall) error {
-	committees, keyperErr := c.listCommittees()
-	for _, committee := range committees {
-		keyperErr = cmp.Or(keyperErr, c.keypers.ConfirmWithMinimum(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
+	keyperErr := c.callCommittees(func(committee *network.Roster) error {
+		return c.keypers.ConfirmWithMinimum(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
 			_, err := sendCopy(ctx, keyper)
 			return err
-		}))
-	}
+		})
+	})
 	if keyperErr != nil && !c.keypers.IsLifted() {
 		return keyperErr
 	}
 	return c.copyToRegistry(ctx, sendCopy, keyperErr)
+}
+
+// checkMinimum fails if a confirmation is bound to. It calls no peer.
+func (c *confirmer) checkMinimum() error {
+	if c.keypers.IsLifted() {
+		return nil
+	}
+	return c.callCommittees(c.keypers.CheckCommittee)
+}
+
+// callCommittees returns the first error of call for a result of listCommittees.
+func (c *confirmer) callCommittees(call func(*network.Roster) error) error {
+	committees, err := c.listCommittees()
+	if err != nil {
+		return err
+	}
+	for _, committee := range committees {
+		if err := call(committee); err != nil {
+			return fmt.Errorf("committee of roster version %d: %w", committee.Version, err)
+		}
+	}
+	return nil
 }
 
 // listCommittees returns the committees from that of the last confirmed assignment to the newest. A restored node reads

@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -9,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -81,6 +84,55 @@ func TestApprovalIsRefusedBelowTheMinimumOfKeypers(t *testing.T) {
 	require.ErrorContains(t, err, "1 of 4, expected at least 2")
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	require.Empty(t, c.listApprovalCounts(c.registries[0]))
+}
+
+func TestApprovalIsRefusedWhileTheScheduledSuccessorsAreDown(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	registry, added := c.registries[0], c.addNodes(network.RoleKeyper, 4)
+	startNodes(c.nodes...)
+	before := c.waitForSecondEpoch()
+	c.changeRoster(registry, added, c.registries)
+	c.waitForServedAssignment(registry, c.requestEpochAfter(before).Assignment.FirstRound)
+	stopNodes(added...)
+	for _, n := range added {
+		c.WaitUntil("a disconnection", func() bool { return !registry.runtime.Mesh.IsConnected(n.Identity) })
+	}
+	require.ErrorContains(t, c.proposeRoster(added[0], c.buildThresholdChange()), "committee of roster version 1")
+	require.Empty(t, c.listApprovalCounts(registry))
+}
+
+// The returning node's log is soon correct, and publishes assignments that its lost roster keeps it from confirming.
+func TestReturningRegistryNodeDiscardsARosterThatTheOthersHaveReplaced(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, 10)
+	returning, restored := c.registries[2], slices.Concat(c.registries[:2], c.gateways)
+	c.startExtending()
+	restoreBackups := c.backUpNodes(restored...)
+	startNodes(restored...)
+	c.waitUntilReady(c.registries...)
+	stopNodes(c.keypers...)
+	lost, replacement := c.buildRoster(c.keypers, c.registries), c.buildThresholdChange()
+	for _, n := range c.keypers[:3] {
+		require.NoError(t, c.proposeRoster(n, lost))
+	}
+	c.WaitUntil("the saved roster", func() bool { return len(returning.readStateFile().GetRosterChanges()) == 1 })
+	stopNodes(c.nodes...)
+	restoreBackups()
+	startNodes(slices.Concat(restored, c.keypers)...)
+	c.waitUntilReady(restored...)
+	for _, n := range c.keypers[:3] {
+		require.NoError(t, c.proposeRoster(n, replacement))
+	}
+	round := c.waitForExtensions(c.gateways[0]).FirstRound
+
+	// The node sets itself up again, so only its listener can be asked.
+	startNodes(returning)
+	client := tuvalov1connect.NewScheduleServiceClient(http.DefaultClient, returning.URL)
+	wait.Until(t, func() error {
+		_, err := client.GetAssignment(t.Context(), connect.NewRequest(&tuvalov1.GetAssignmentRequest{Round: uint64(round)}))
+		return err
+	})
 }
 
 // Two nodes are cut off, and never restart. Of the three that have the approval, some are restored and the others are down.

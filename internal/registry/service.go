@@ -64,7 +64,7 @@ func (s *server) execute(ctx context.Context, hash network.Hash, command *peerpb
 		err = uncheckedErr // The keypers may hold that proposal.
 	} else if next.Version > current.Version && !schedule.ChangesOnlyAddresses(current, &next) {
 		// An approval that cannot be confirmed is refused before it takes effect.
-		err = cmp.Or(uncheckedErr, s.keypers.CheckMinimum())
+		err = cmp.Or(uncheckedErr, s.confirmer.checkMinimum())
 	}
 	if err == nil && next.Version == current.Version+1 && !trigger.HaveSameRegistries(current, &next) {
 		err = s.waitForLastChange(ctx, current)
@@ -170,7 +170,7 @@ func (s *server) confirmApproval(ctx context.Context, chain *network.Chain, prop
 		confirm = s.confirmer.waitForRoster
 	}
 	timeout, isOptional := proposeTimeout, schedule.ChangesOnlyAddresses(previous, &proposal.Change.Roster)
-	if isOptional && s.keypers.CheckMinimum() != nil {
+	if isOptional && s.confirmer.checkMinimum() != nil {
 		return nil
 	} else if isOptional {
 		timeout = addressCopyTimeout

@@ -2,6 +2,7 @@ package registrysync
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -16,18 +17,21 @@ import (
 // registryRollbackDelay lets Raft replace the log of a registry node, which would otherwise publish the same again.
 const registryRollbackDelay = 2 * time.Second
 
-// planRollback returns the state file without the unconfirmed entries or, if there are none, without the unconfirmed
-// rosters. The registry can still import a roster that it merely lacks. The result is nil if everything is confirmed.
+// planRollback returns the state file without what is unconfirmed, or nil if there is nothing. It keeps the rosters
+// as long as the entries may be the whole conflict, because the registry can still import a roster that it merely lacks.
 func (f *Follower) planRollback() *peerpb.ScheduleFile {
 	state, confirmed := f.encodeState(), f.GetConfirmedMark()
 	rosterVersion := max(confirmed.RosterVersion, f.fileRosterVersion)
-	switch {
-	case f.GetEntryCount() > confirmed.EntryCount:
-		state.StoredCount = min(state.GetStoredCount(), confirmed.EntryCount)
-	case uint64(len(state.GetRosterChanges())) > rosterVersion:
-		state.RosterChanges = state.GetRosterChanges()[:rosterVersion]
-	default:
+	hasEntries, hasRosters := f.GetEntryCount() > confirmed.EntryCount, uint64(len(state.GetRosterChanges())) > rosterVersion
+	if !hasEntries && !hasRosters {
 		return nil
+	}
+	state.StoredCount = min(state.GetStoredCount(), confirmed.EntryCount)
+	hasLaterRoster := func(node network.Identity) bool {
+		return f.marks.getHead(node).GetConfirmed().GetRosterVersion() > rosterVersion
+	}
+	if hasRosters && (!hasEntries || slices.ContainsFunc(f.ListPeers(network.RoleRegistry), hasLaterRoster)) {
+		state.RosterChanges = state.GetRosterChanges()[:rosterVersion]
 	}
 	return state
 }
