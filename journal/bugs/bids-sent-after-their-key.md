@@ -59,6 +59,17 @@ A model that tested those two fixes found three more:
   At most 16 such queries now run at a time, and many bids of one round share its list of hashes, which is verified against the root.
 - `bid send` of a stored bid exited with 1 if its status query succeeded but no gateway took the bid. It now exits with 3.
 
+## An old trigger with the age 0
+
+The node simulation's [check of the bytes that the SDK writes](../node-simulation-mutations.md) found another form. A gateway started 13 s into an outage of the registry, and got the last trigger from a peer.
+It took any delay above one period for an error of its wall clock, and reported the age 0. The client concluded that its own, correct clock was 13 s fast. Nine seconds later, with the registry back, it sent a bid for a released round.
+
+A node now reports such a delay, up to one period and 250 ms. Both SDKs, also the released ones, take that trigger for stale. Reporting the whole delay was rejected: a node whose clock is days fast would make every round look due.
+With the limit, it can make a client refuse a bid up to that much too early, until its next trigger.
+
+`TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger` demanded the age 0 for a fast wall clock, which a node cannot tell from an old trigger. That case was changed, and the new one failed before the fix.
+By reading, a node whose triggers all arrive equally late still reports no delay from the second one on.
+
 ## Cost
 
 A client whose clock is fast by under 4 s asks for the status whenever a bid's round looks due to it. While the registry is down, bids

@@ -25,8 +25,8 @@ type receivedTrigger struct {
 
 func (r *receivedTrigger) getAge() time.Duration { return r.delay + time.Since(r.receivedAt) }
 
-// estimateDelay returns how late the trigger of round is, which arrives now. After a start or a partition that can be
-// a whole period, which only the wall clock can tell. A trigger that follows its predecessor in time does not depend on that clock.
+// estimateDelay returns how late the trigger of round is, which arrives now. After a start or a partition only
+// the wall clock can tell. A trigger that follows its predecessor in time does not depend on that clock.
 func (t *triggers) estimateDelay(round network.Round) time.Duration {
 	config, previous := &t.follower.config, t.latest.Load()
 	period := config.Chain.Genesis.GetPeriod()
@@ -34,11 +34,9 @@ func (t *triggers) estimateDelay(round network.Round) time.Duration {
 	if interval := time.Since(previous.receivedAt); round == previous.trigger.GetRound()+1 && interval >= period/2 && interval < period+relayAfter {
 		return 0
 	}
-	// A current trigger is less than one period late, so any other value comes from a wrong clock or a paused registry.
-	if delay := config.Now().Sub(config.Chain.Genesis.GetTriggerTime(round)); delay > 0 && delay < period {
-		return delay
-	}
-	return 0
+	// A longer delay comes from a stopped registry or from a fast wall clock. The limit bounds the error of that clock.
+	// It exceeds the SDKs' tolerance, so they take the trigger for stale, and do not set their own clocks back to it.
+	return min(max(config.Now().Sub(config.Chain.Genesis.GetTriggerTime(round)), 0), period+relayAfter)
 }
 
 // triggers receives ticks and relays triggers. It never touches the disk.

@@ -35,7 +35,9 @@ func TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger(t *testing.T) {
 			{"after a short partition", 7, 14 * time.Second, 4 * time.Second, 4 * time.Second},
 			{"queued behind its predecessor", 8, 0, 3 * time.Second, 3 * time.Second},
 			{"skipped rounds, with a slow wall clock", 20, time.Second, -time.Hour, 0},
-			{"skipped rounds, with a fast wall clock", 30, time.Second, time.Hour, 0},
+			{"the last before an outage of the registry", 25, time.Second, 13 * period, period + relayAfter},
+			{"skipped rounds, with a fast wall clock", 30, time.Second, time.Hour, period + relayAfter},
+			{"the next, with that clock", 31, period, time.Hour, 0},
 		} {
 			time.Sleep(step.gap) // In virtual time.
 			follower.config.Now = func() time.Time { return fixture.Genesis.GetTriggerTime(step.round).Add(step.clockDelay) }
