@@ -237,7 +237,8 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		if earliest == nil {
 			return false, false, 0
 		}
-		return true, earliest.IsExposed(), s.client.triggers.estimateTimeUntilDue(s.client.genesis, earliest.Round)
+		triggers := &s.client.triggers
+		return true, earliest.IsExposed(), triggers.estimateTimeUntilDue(s.client.genesis, earliest.Round) - triggers.sendMargin
 	}
 	type answer struct {
 		isTooLarge bool

@@ -12,7 +12,7 @@ const (
 )
 
 // secrecyCheck describes the bids of a request that no gateway is known to have: whether there are any,
-// whether the round of one is due, and a lower bound of the time until then.
+// whether the round of one is due within the send margin, and a lower bound of the time until then.
 type secrecyCheck func() (hasUnsentBid, isExposed bool, timeUntilDue time.Duration)
 
 // queuedUpload is a request whose bids may still be in the kernel's send queue. The kernel retransmits them for

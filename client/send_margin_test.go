@@ -19,8 +19,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// connectToPunctualGateway returns a client of a gateway without a cutoff margin, which counts its bids and refuses them as ErrRoundFull.
-func connectToPunctualGateway(t *testing.T, genesis *network.Genesis, sendMargin time.Duration, bidCount *atomic.Int32) *Client {
+// connectToPunctualGateway returns a client of a gateway without a cutoff margin, which calls onSubmit and then refuses the bid as ErrRoundFull.
+func connectToPunctualGateway(t *testing.T, genesis *network.Genesis, sendMargin time.Duration, onSubmit func(context.Context)) *Client {
 	mux, networkID := http.NewServeMux(), genesis.ComputeID()
 	mux.Handle(tuvalov1connect.NodeServiceGetStatusProcedure, connect.NewUnaryHandlerSimple(tuvalov1connect.NodeServiceGetStatusProcedure,
 		func(context.Context, *tuvalov1.GetStatusRequest) (*tuvalov1.GetStatusResponse, error) {
@@ -31,8 +31,8 @@ func connectToPunctualGateway(t *testing.T, genesis *network.Genesis, sendMargin
 			}}, nil
 		}))
 	mux.Handle(tuvalov1connect.BidServiceSubmitBidsProcedure, connect.NewUnaryHandlerSimple(tuvalov1connect.BidServiceSubmitBidsProcedure,
-		func(context.Context, *tuvalov1.SubmitBidsRequest) (*tuvalov1.SubmitBidsResponse, error) {
-			bidCount.Add(1)
+		func(ctx context.Context, _ *tuvalov1.SubmitBidsRequest) (*tuvalov1.SubmitBidsResponse, error) {
+			onSubmit(ctx)
 			refusal := &tuvalov1.Refusal{Reason: tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL}
 			return &tuvalov1.SubmitBidsResponse{Verdicts: []*tuvalov1.Verdict{{Outcome: &tuvalov1.Verdict_Refusal{Refusal: refusal}}}}, nil
 		}))
@@ -46,13 +46,18 @@ func connectToPunctualGateway(t *testing.T, genesis *network.Genesis, sendMargin
 	return connection
 }
 
-func TestNoBidLeavesWithinTheSendMargin(t *testing.T) {
-	const round = 100
+func newGenesisAndBid(t *testing.T, round network.Round) (*network.Genesis, *bid.Sealed) {
 	// A bubble's clock starts at the year 2000.
 	genesis := networktest.New(t, networktest.Options{Gateways: 1, Period: time.Second, GenesisTime: time.Date(1999, 12, 31, 23, 59, 0, 0, time.UTC)}).Genesis
 	parsed, err := bid.Parse(append([]byte{1}, make([]byte, bid.MaxSealedSize-1)...))
 	require.NoError(t, err)
 	parsed.Round = round
+	return genesis, parsed
+}
+
+func TestNoBidLeavesWithinTheSendMargin(t *testing.T) {
+	const round = 100
+	genesis, parsed := newGenesisAndBid(t, round)
 	for name, test := range map[string]struct {
 		sendMargin, timeUntilDue time.Duration
 		isSent                   bool
@@ -66,7 +71,7 @@ func TestNoBidLeavesWithinTheSendMargin(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var bidCount atomic.Int32
-				connection := connectToPunctualGateway(t, genesis, test.sendMargin, &bidCount)
+				connection := connectToPunctualGateway(t, genesis, test.sendMargin, func(context.Context) { bidCount.Add(1) })
 				sealed := connection.MarkUnsent(parsed)
 				time.Sleep(time.Until(genesis.GetTriggerTime(round)) - test.timeUntilDue) // In virtual time.
 				_, submitError := connection.Submit(t.Context(), sealed)
@@ -81,6 +86,28 @@ func TestNoBidLeavesWithinTheSendMargin(t *testing.T) {
 					require.EqualValues(t, round+1, nextRound)
 				}
 			})
+		})
+	}
+}
+
+// A pipe does not show its send queue, so an unanswered bid counts as one that the kernel may retransmit.
+func TestQueuedBidIsResetAtTheSendMargin(t *testing.T) {
+	const round = 100
+	genesis, parsed := newGenesisAndBid(t, round)
+	for _, sendMargin := range []time.Duration{DefaultSendMargin, 30 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			resetTimes := make(chan time.Time, 1)
+			connection := connectToPunctualGateway(t, genesis, sendMargin, func(request context.Context) {
+				<-request.Done()
+				resetTimes <- time.Now()
+				cancel()
+			})
+			sealed, deadline := connection.MarkUnsent(parsed), genesis.GetTriggerTime(round).Add(-sendMargin)
+			time.Sleep(time.Until(deadline) - 5*time.Millisecond) // In virtual time.
+			_, err := connection.Submit(ctx, sealed)
+			require.ErrorAs(t, err, new(*UnknownOutcomeError))
+			require.WithinDuration(t, deadline, <-resetTimes, minUploadCheckDelay)
 		})
 	}
 }
