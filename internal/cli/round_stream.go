@@ -91,7 +91,10 @@ func (r *roundStream) openCursor(s *session) (err error) {
 // saveFirstRound returns the round at which this run starts.
 func (r *roundStream) saveFirstRound() (first network.Round, err error) {
 	if first = r.cursor.saved.NextRound; first == 0 {
-		if first, err = r.resolveStart(r.selector, r.cursor.saved.StartedAt); err != nil {
+		if first, err = r.resolveStart(r.selector, r.cursor.saved.StartedAt); err == nil && r.selector.latest {
+			first, err = r.includeOverdueRounds(first, r.cursor.saved.StartedAt)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}

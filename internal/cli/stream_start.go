@@ -7,8 +7,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// outageNoteInterval is the time between two notes of a command that waits for the network.
-const outageNoteInterval = time.Minute
+const (
+	// outageNoteInterval is the time between two notes of a command that waits for the network.
+	outageNoteInterval = time.Minute
+	// maxStartDuration covers a start that passes some silent nodes. An answer within it counts as the state at the start.
+	maxStartDuration = 3 * time.Second
+)
 
 // waitForNetwork repeats call for as long as it times out. The timeouts let the user see why no node answers.
 func (s *session) waitForNetwork(call func(context.Context) error) error {
@@ -47,5 +51,18 @@ func (s *session) resolveStart(selector roundSelector, startedAt time.Time) (fir
 		// The second bound includes the cutoff margin.
 		earliest = max(earliest+network.Round(selector.number)-1, first-min(first, elapsedRounds))
 	}
+	return min(first, earliest), err
+}
+
+// includeOverdueRounds lowers first, the result of resolveStart for "latest", to the rounds that were overdue at startedAt.
+// Only a stream that has waited needs proofs for that, so a named market's still starts while the default market is down.
+func (s *session) includeOverdueRounds(first network.Round, startedAt time.Time) (network.Round, error) {
+	if time.Since(startedAt) < maxStartDuration {
+		return first, nil
+	}
+	defer time.AfterFunc(defaultTimeout, func() {
+		printNote(s.command, "waiting for the default market's proofs, which show the rounds that were overdue at the first start; --from N needs none")
+	}).Stop()
+	earliest, err := s.client.FindRoundOpenedAfter(s.ctx, startedAt)
 	return min(first, earliest), err
 }

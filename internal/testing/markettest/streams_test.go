@@ -149,3 +149,27 @@ func TestStreamThatStartsInAnOutageWaitsAndSkipsNothing(t *testing.T) {
 		require.LessOrEqual(t, process.readRound(), highest, process.command.Args)
 	}
 }
+
+func TestStreamThatStartsInAnOutagePrintsTheOverdueRounds(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startTwoMarkets(t)
+	released := cluster.Genesis.GetDueRound(time.Now()) + 1
+	requireSuccess(t, cluster, "round export %d --key exchange.key -o released.jsonl", released)
+	for _, node := range cluster.GetNodes(network.Roles...) {
+		node.Kill()
+	}
+	overdue := cluster.Genesis.GetDueRound(time.Now()) + 1
+	wait.Until(t, wait.NewCheck("three overdue rounds", func() bool { return cluster.Genesis.GetDueRound(time.Now()) >= overdue+2 }))
+	const line = "round stream --key exchange.key --market bonds --cursor cursor.json"
+	killed := startStream(t, cluster, line)
+	wait.Until(t, wait.NewCheck("a timeout", func() bool { return strings.Contains(readText(t, killed.errorPath), "(last error: ") }))
+	killed.kill()
+	for _, node := range cluster.GetNodes(network.Roles...) {
+		require.NoError(t, node.Start())
+	}
+	requireSuccess(t, cluster, "round get %d --timeout 1m", cluster.Genesis.GetDueRound(time.Now()))
+
+	first := startStream(t, cluster, line).readRound()
+	require.LessOrEqual(t, first, overdue)
+	require.Greater(t, first, released)
+}
