@@ -167,7 +167,6 @@ export class Submitter {
     if (!response) return this.#sendRequest(gateway, signal, waiting);
     const { verdicts, incompleteRounds } = response;
     this.#meanLatencyMs += (performance.now() - startMs - this.#meanLatencyMs) / 16;
-    if (verdicts.length !== sent.length) throw new VerificationError(`${verdicts.length} verdicts for ${sent.length} bids`);
     this.#warnOfIncompleteRound(incompleteRounds[0]);
     const checkSigner = (signer: string) => this.nodes.requireCurrentGateway(gateway, signal, signer);
     // verifyAnswer may repeat its function, and a refusal must be counted only once.
@@ -200,6 +199,8 @@ export class Submitter {
     try {
       const response = await bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal: request.signal });
       if (!upload.isStarted) throw new VerificationError("verdicts for bids that were not sent");
+      // A proxy's empty body is a valid message too.
+      if (response.verdicts.length !== sent.length) throw new VerificationError(`${response.verdicts.length} verdicts for ${sent.length} bids`);
       confirmCopies(sent);
       return response;
     } catch (error) {
