@@ -81,3 +81,21 @@ func TestErrorsOfAllProxiesEndNoCall(t *testing.T) {
 		})
 	}
 }
+
+// The proxy's page has all the signs of an error of wire level 4.
+func TestProxyWithCORSEndsNoCallToNodesThatMarkTheirResponses(t *testing.T) {
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
+	pinned := check(client.New(m.Genesis, client.Options{ReleaseURL: m.Genesis.Roster.Keypers[0].URL}))
+	defer pinned.Close()
+	var requestCount atomic.Int32
+	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		isBlocked := path.Base(request.URL.Path) == "GetRound" && requestCount.Add(1) <= 3
+		if isBlocked {
+			writer.Header().Set("Vary", "Origin")
+			answerJSON(http.StatusUnauthorized, `{"code":"unauthenticated"}`)(writer, request)
+		}
+		return isBlocked
+	}))
+	_, err := pinned.GetRelease(ctx, 3)
+	require.NoError(t, err)
+}

@@ -110,7 +110,7 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if err != nil {
 		return nil, err
 	}
-	return proxyerror.FilterResponse(response)
+	return proxyerror.FilterResponse(request, response, transport.RoundTrip)
 }
 
 // discardUncheckedConnections closes the idle connections if they use HTTP/1.1, which has no ping that would find dead ones.

@@ -18,7 +18,8 @@ Connect derives a missing or unknown code from the HTTP status. The SDKs dropped
 | A signature on each error | Covers a lying proxy too, but makes anonymous requests cost a signature. A majority of refusals is the defence against lies |
 | **The header `Tuvalo-Node`, or a Connect code with `Vary: Origin`** | A proxy whose page has both still passes |
 
-Nodes of level 4 set `Vary: Origin` on every public response, through their CORS handler. Delete that clause with the level, which closes the gap.
+Nodes of level 4 set `Vary: Origin` on every public response, through their CORS handler. Delete that clause with the level.
+A [later check](../client-check.md) ended a stream with such a page. So the clause now also needs an unmarked success of `GetStatus` from that node, except for the statuses 429 and 503, which end no call.
 A proxy that strips response headers turns refusals into timeouts, whose message names the header.
 
 ## Secrecy does not depend on that rule

@@ -1,6 +1,7 @@
 package proxyerror
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -11,23 +12,44 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+type responseHead struct {
+	Status  int
+	Headers map[string]string
+}
+
+func (h responseHead) newResponse(body string) *http.Response {
+	response := &http.Response{StatusCode: cmp.Or(h.Status, http.StatusOK), Header: http.Header{}, Body: io.NopCloser(strings.NewReader(body))}
+	for name, value := range h.Headers {
+		response.Header.Set(name, value)
+	}
+	return response
+}
+
+type mockClient func(*http.Request) *http.Response
+
+func (c mockClient) Do(request *http.Request) (*http.Response, error) { return c(request), nil }
+
 // The TypeScript SDK's tests read the same table.
 func TestOnlyANodesErrorPassesTheFilter(t *testing.T) {
 	var cases []struct {
 		Name, Body string
 		IsFromNode bool `json:"from_node"`
-		Status     int
-		Headers    map[string]string
+		responseHead
+		// Probe answers GetStatus. The default is an unmarked success.
+		Probe responseHead
 	}
 	data, err := os.ReadFile("../../../testdata/vectors/proxy_errors.json")
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(data, &cases))
 	for _, test := range cases {
-		response := &http.Response{StatusCode: test.Status, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(test.Body))}
-		for name, value := range test.Headers {
-			response.Header.Set(name, value)
-		}
-		response, err := FilterResponse(response)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://gateway.test/prefix/tuvalo.v1.RoundService/GetRound", nil)
+		require.NoError(t, err)
+		response, err := Client{mockClient(func(sent *http.Request) *http.Response {
+			if sent.URL.Path == "/prefix/tuvalo.v1.NodeService/GetStatus" {
+				return test.Probe.newResponse("")
+			}
+			return test.newResponse(test.Body)
+		})}.Do(request)
 		if !test.IsFromNode {
 			require.Equal(t, &Error{Status: test.Status, Body: []byte(test.Body)}, err, test.Name)
 			continue
