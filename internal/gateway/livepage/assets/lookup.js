@@ -59,7 +59,7 @@ class Lookup {
       if (attemptCount === 0) this.message.closest("section").scrollIntoView({ block: "nearest" });
       const retryAt = performance.now() + RETRY_DELAY_MS;
       if (answer?.state === "pending") await waitForSnapshot(signal, (state) => state.released_round >= answer.round);
-      else if (isRetryable || answer?.state === "missing") await waitForSnapshot(signal, () => performance.now() >= retryAt);
+      else if (isRetryable || answer?.state === "missing" || answer?.anchor_status === "undecided") await waitForSnapshot(signal, () => performance.now() >= retryAt);
       else return;
     }
   }

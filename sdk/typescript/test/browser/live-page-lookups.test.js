@@ -46,9 +46,17 @@ test("answers about a future round update by themselves when it opens", async ()
   await lookUpRound(receipt.round);
   await waitForText("#round-message", /has not opened yet: it is due at/);
   await checkReceipt(receipt, /which has not opened yet/);
-  await waitForText("#receipt-message", new RegExp(`is in round ${receipt.round}, (which is (not )?anchored|whose anchor is undecided)`));
+  await waitForText("#receipt-message", new RegExp(`is in round ${receipt.round}, which is (not )?anchored`));
   await assertRoundIsShown(receipt.round);
   assert.equal(await page.textContent("#round-message"), "");
+});
+
+test("an undecided anchor updates by itself once it is decided", async () => {
+  const json = { bid_id: receipt.bid_id, round: receipt.round, state: "included", anchor_status: "undecided" };
+  await page.route("**/live/receipt", (route) => route.fulfill({ json }));
+  await checkReceipt(receipt, /whose anchor is undecided/);
+  await page.unroute("**/live/receipt");
+  await waitForText("#receipt-message", /which is (not )?anchored/);
 });
 
 test("a round's link shows its details without scrolling, and offers its proof", async () => {
