@@ -12,11 +12,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// A gateway from before longMarginFormat ignores a command that sets more than maxShortMargin.
-const (
-	maxShortMargin   = time.Second
-	longMarginFormat = 3
-)
+// maxShortMargin is allowed also if an epoch is shorter.
+const maxShortMargin = time.Second
 
 func (s exchangeService) SetCutoffMargin(ctx context.Context, request *connect.Request[tuvalov1.SetCutoffMarginRequest],
 ) (*connect.Response[tuvalov1.SetCutoffMarginResponse], error) {
@@ -34,10 +31,6 @@ func (s exchangeService) SetCutoffMargin(ctx context.Context, request *connect.R
 			return nil, err
 		}
 		if setting.Revision == s.log.GetProgress().Cutoff.Revision+1 {
-			if setting.Margin > maxShortMargin && s.group.GetStatus().ActiveFormat < longMarginFormat {
-				return nil, connect.NewError(connect.CodeFailedPrecondition,
-					errors.New("the cutoff margin is at most 1s until every gateway is upgraded"))
-			}
 			if err := errors.Join(s.log.SetCutoff(ctx, setting), s.log.WaitCurrent(ctx)); err != nil {
 				return nil, err
 			}
