@@ -64,7 +64,7 @@ func TestBidInclusionSavesTheHashesThatProveAnAbsence(t *testing.T) {
 	ctx := devnettest.NewContext(t)
 	cluster := devnettest.Start(t, devnet.Options{Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1})
 	connection, _ := devnettest.Connect(t, cluster)
-	var evidence []byte
+	var evidence, anchored []byte
 	// On a busy machine a bid or a close can be late.
 	wait.Until(t, func() error {
 		round, err := connection.FindRoundAfter(ctx, 10)
@@ -76,11 +76,15 @@ func TestBidInclusionSavesTheHashesThatProveAnAbsence(t *testing.T) {
 		}
 		if err == nil {
 			line := fmt.Sprintf("bid inclusion %d %s --json", round, network.Hash{1})
-			evidence, err = devnettest.RunCommand(newClusterCommand(t, cluster, line), "")
+			if anchored, err = devnettest.RunCommand(newClusterCommand(t, cluster, line+" --require-anchor"), ""); err == nil {
+				evidence, err = devnettest.RunCommand(newClusterCommand(t, cluster, line), "")
+			}
 		}
 		return err
 	})
 	_, err := devnettest.RunCommand(newClusterCommand(t, cluster, "verify -"), string(evidence))
 	require.NoError(t, err)
 	require.Contains(t, string(evidence), "bid_hashes")
+	_, err = devnettest.RunCommand(newClusterCommand(t, cluster, "verify - --require-anchor"), string(anchored))
+	require.NoError(t, err)
 }

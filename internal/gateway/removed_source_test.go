@@ -49,6 +49,7 @@ func TestRemovedGatewayIsNotRetiredWhileItsGroupAwaitsARecovery(t *testing.T) {
 	for _, keyper := range keypers {
 		keyper.Start()
 	}
+	devnettest.SetKeyperMinimum(t, n.Cluster, "restore")
 	n.waitForDisconnection()
 	require.False(t, isRetired(n.fetchStatus(removed)))
 	require.NoError(t, n.runRecovery(removed))
@@ -109,6 +110,7 @@ func TestRemovedGatewayIsNotRetiredWhileEveryMemberIsDown(t *testing.T) {
 	require.False(t, isRetired(n.fetchStatus(removed)))
 
 	n.restartWithoutData(members...)
+	devnettest.SetKeyperMinimum(t, n.Cluster, "restore")
 	n.waitForDisconnection()
 	n.waitForProblem(members[0], fmt.Sprintf(`run "tuvalo admin recover" at %s (removed)`, removed.Name), true)
 	require.NoError(t, n.runRecovery(removed))

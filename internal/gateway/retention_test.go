@@ -161,6 +161,7 @@ func TestBidsDoNotExpireWhileTheGatewaysReachNoKeyper(t *testing.T) {
 		return roles[from] == network.RoleGateway && roles[to] == network.RoleKeyper
 	})
 	round := n.storeBid(nil).Round
+	devnettest.SetKeyperMinimum(t, n.Cluster, "restore")
 	wait.UntilEvery(t, 50*time.Millisecond, wait.NewCheck("the cut's last round", func() bool {
 		return n.getCurrentRound() >= round+epochCount*epochRoundCount
 	}))

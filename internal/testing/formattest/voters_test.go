@@ -168,14 +168,14 @@ func TestBidLogKeepsItsCursorsOpeningTimesAndReservedCounts(t *testing.T) {
 		}
 		// Only a round that opened before the flush is this old.
 		age := uint64(log.GetProgress().ClosedThrough-recorded.OpenedRound) / 2
-		lastExpected := recorded.OpenedRound
+		firstExpected, lastExpected := network.Round(1), recorded.OpenedRound
 		if progress := log.GetProgress(); path.Base(t.Name()) > "v3" {
 			// These fixtures have settled the round, so one step expires it with the later ones that are due.
 			require.GreaterOrEqual(t, progress.SettledThrough, recorded.OpenedRound)
-			lastExpected = progress.ClosedThrough - network.Round(age)
+			firstExpected, lastExpected = recorded.OpenedRound, progress.ClosedThrough-network.Round(age)
 		}
-		if steps, err := log.PlanExpiry(age, math.MaxUint64, 1); err != nil || len(steps) == 0 || steps[0].Round > lastExpected {
-			t.Errorf("the first expiry step is %v, %v, expected a round up to %d", steps, err, lastExpected)
+		if steps, err := log.PlanExpiry(age, math.MaxUint64, 1); err != nil || len(steps) == 0 || steps[0].Round < firstExpected || steps[0].Round > lastExpected {
+			t.Errorf("the first expiry step is %v, %v, expected a round from %d to %d", steps, err, firstExpected, lastExpected)
 		}
 		if recorded.SurplusBid == nil {
 			return
