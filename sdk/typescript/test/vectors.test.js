@@ -91,6 +91,8 @@ test("a receipt and proofs of presence and absence verify, and no changed copy d
     const answer = convertMessage(GetInclusionResponseSchema, inclusion);
     const verify = (message, hash = bidHash) => verifyInclusion(chain, inclusion.root.round, hash, message);
     assert.equal((await verify(answer)).included, included);
+    // The SDK derives the status from signatures, and never reads the gateway's claim.
+    delete answer.anchorStatus;
     await checkMutations(answer, verify, Error);
     await assert.rejects(verify({ ...answer, leaves: answer.leaves.slice(1) }), /neither/);
     for (const present of network.bid_hashes) {
