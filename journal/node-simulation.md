@@ -1,0 +1,83 @@
+# Simulating whole nodes
+
+## The problem
+
+Most of the last 150 bugs were in replication, recovery and repair, and testers found them one at a time on real processes.
+The [protocol simulation](simulation.md) reaches none of that code. We wanted the real servers and the Go SDK under one seed, with exact replay.
+
+## Determinism
+
+`testing/synctest` supplies virtual time, but not an order of goroutines.
+
+| Option | Result |
+|---|---|
+| Rewrite the servers as state machines | Not tried: it would test other code than we ship |
+| One P, no garbage collection, no preemption, seeded `select` and timers | The prototype. Four of four runs matched. A goroutine that waits for a mutex stops virtual time, and the product needed special cases for spin loops and locked threads |
+| A second run queue in the runtime, with one **owner** | Chosen |
+
+Go's scheduler sees one goroutine of the simulation at a time. It stays the owner through preemptions, system calls and collections, and only when it blocks does the seed pick the next.
+So the collector stays on, and every seed explores another interleaving. The same hook gives real faults of processes: goroutines and timers inherit a process,
+a pause keeps them out of the queue, and a kill is a pause without an end, which runs no deferred call. A wait for a mutex counts as idle, and `Gosched` takes 200 µs.
+The product needed only four seams: the HTTP listeners, the CPU meter, the log output and the admin client's dialer.
+
+We compared one seed under `GOGC` from 15 to off. These leaks showed:
+
+| Leak | How it showed | Fix |
+|---|---|---|
+| A `select` starts its timers in the order of the channels' addresses | Five settings gave five hashes, and the same few hashes recurred | Channels sort by a serial number |
+| An admin call carries the absolute path of a key | A run with a recovery had the same events and another hash in another directory | Local traffic is not traced |
+
+Our first guess for the first leak was that maps in refilled weak caches consumed randomness. Changing that made no run match, but it stays as a precaution.
+We closed three more by reading the runtime: maps with pointer keys, which order a context's children; `sync.Pool`, which a collection empties; and `NumCPU`.
+
+## The disk
+
+`faultfs.CrashFS` copies a whole file at each sync, and each Raft log is preallocated with 32 MiB. It also never applies an unsynced removal.
+`simdisk` shares immutable blocks and stores no zeros, so a backup of every node every 4 s is free.
+
+## Finding bugs
+
+| Plans | Seeds | Product bugs |
+|---|---|---|
+| Faults of processes, links and disk speed, at random times | 150 | None |
+| With lost disks and an operator | 113 | [Marks after a registry restart](bugs/marks-after-a-registry-restart.md), already known, in 24. [Serial clock queries](bugs/serial-clock-queries.md) in one |
+| With more kinds of damage, steps that follow another's end, and steps that wait for a node's next log line | About 550 | Those below |
+
+- [A fetch from the first announcer](bugs/fetch-from-the-first-announcer.md), which needs a power loss within milliseconds of a commit
+- [A handshake with a rebooted peer](bugs/handshake-with-a-rebooted-peer.md)
+- [An opening time that rose while the gateways were down](bugs/serial-clock-queries.md#a-second-cause)
+- [A registry restored to before a recovery](bugs/registry-restored-to-before-a-recovery.md)
+- ["Too late" for a bid that had opened](bugs/too-late-from-a-marked-round.md)
+- [A flush loop on a full disk](bugs/flush-loop-on-a-full-disk.md)
+
+Four of the seven new ones showed only as `late_opened_at`, whose bound of 1 s is the checker's tightest.
+
+Seeds also reach two behaviours that are not fixed here. If every replica is wiped or damaged beyond its parity, the group can wait for good, and advises starting members that already run.
+And if both groups are restored to before a trader's revocation, the automatic recovery revokes every trader, which the checker reports as `wrong_refusal`.
+
+## Flaws of the harness
+
+- Bit rot hit the same record at every gateway. Nothing is promised for that, so only a minority's copies of a segment are damaged now.
+- A recovery is counted when a poll sees a new generation. One that a further loss interrupted had already answered a client.
+- The SDK's send margin withheld bids that a market with a cutoff margin of 0 accepts.
+- The checker lacked two documented conditions: an opening time may be late if most signers were absent, and a round may stay undecided if a registry majority lost its records.
+  About 7% of the seeds failed for those. Both are computed from the injected faults, and scenarios use neither.
+
+## Speed
+
+The aim was 11.5 core-seconds per virtual minute, or 10,000 runs an hour on 32 cores. **It is not met.** All figures are from five cores of a heavily loaded machine:
+
+| Plans | Seeds | Core-seconds per run | Runs per hour, extrapolated to 32 cores |
+|---|---|---|---|
+| Basic faults | 12 | 14.8 | 7,800 |
+| With recoveries, after which every gateway opens every round again | 60 | 21.4 | 5,400 |
+| All actions and clients, with the keypers as witnesses | 12 | 28.0 | 4,100 |
+
+The profile is flat. Curve arithmetic is about a third, and the rest is TLS, HTTP/2, allocation and the nodes' timers. The collector hardly matters: one seed took 17.5 s with `GOGC=400`, 18.9 s with 200 and 19.0 s without it.
+Every node verifies the same signatures, so a shared cache could save a part of that third. We did not try it, because the simulation would then no longer run the shipped verification.
+
+## The older tests
+
+The simulation has the checks of `recoverytest`'s seeded runs: a bid opens or is marked, also in a distant round; a survivor's bids stay; all gateways agree; revoked keys stay revoked.
+Those runs remain, because only they use real processes and files, and the race detector.
+The protocol simulation remains too. Its liars, and its checks of shares, erasure and secrecy, see messages that no client does.
