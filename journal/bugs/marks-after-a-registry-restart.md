@@ -24,7 +24,7 @@ In run B the keypers are cut off at T, a bid for a distant round is acknowledged
 have heard the same in both, and all disks are equal. B must mark that round, which can be any scheduled one, so A marks them all.
 
 The only way out is to forbid B, by letting a new reservation wait for a threshold of keypers. An outage of the keypers would then stop every bid that is more than 30 s ahead. The same
-wait for all bids [was tried](restore-of-both-groups.md#what-remains-no-keyper-remembers), and not kept. Reservations on the keypers' disks would also turn a restore of the
+wait for all bids [was tried](restore-of-both-groups.md#what-remained-no-keyper-remembers), and not kept. Reservations on the keypers' disks would also turn a restore of the
 registry and the keypers, which marks all rounds today, into a loss without a mark.
 
 **A design for the other cases: a handover.** A registry node that is shut down, or outlives the gateways by some seconds, could leave its
@@ -67,3 +67,6 @@ Both tests marked about 36,000 rounds before. A reservation that counted without
 and a recovery marks everything up to that. `TestRecoveryMarksARoundThatWasReservedDuringAnOutageOfKeypers` covers the default and the lifted minimum.
 
 The price is the one foreseen above. If the keypers are restored as well as the registry, a distant round can go unmarked, where every round was marked before. That takes more faulty keypers than the reservation's holders tolerate.
+
+`TestRecoveryMarksARoundThatWasReservedAfterAnOutageOfTheGateways` then failed once under load, and in none of 40 repetitions. A recovery had run before the gateway's first report, so it did not know
+that the minimum was lifted, and trusted the keypers. Delaying that report by 3 s reproduced it. The responses to the claim now decide.

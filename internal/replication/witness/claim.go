@@ -123,6 +123,10 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 		grant.lastGapRevision = 0
 	}
 	termStarts, witnessed, err := c.exchangeWithKeypers(ctx)
+	// The claim's own responses decide, because a gateway that has just started may not have had a report answered yet.
+	if slices.ContainsFunc(responses, registryAnswer.GetIsMinimumLifted) {
+		witnessed = nil
+	}
 	if err != nil && !c.keypers.IsLifted() {
 		return grant, err
 	}
