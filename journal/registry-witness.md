@@ -59,6 +59,8 @@ All four were found by reading, before any test ran. The next was not:
   Under the race detector a gateway served such an entry in two runs of 18. A response now says how many entries are confirmed, and whether the sender has the requester's last one. A node takes only entries that one of those covers,
   and compares its own log in the same way. `TestFollowersMixNoHistoriesThatTheyCannotCompare` failed before. Both counts are unsigned, so a lying peer can still supply a lost entry for a gap if the registry nodes, which are asked first, are slow.
   Assignments that name their predecessor's hash would close that, but change what released clients verify.
+- **A registry's head was to be fully confirmed now and then.** A node with a shorter history discarded it only at such a moment. On an overloaded disk a gateway kept its lost entries for 50 s.
+  A mark beyond the node's own head now suffices. `TestGatewayDiscardsLostExtensionsWhileTheKeypersDisksLagBehind` failed before.
 
 A second model tested the change on separate processes, and found five more:
 
@@ -98,7 +100,7 @@ Seven keypers, five registry nodes and three gateways ran under 20 bids/s, with 
 and restored the copies. The gateways and the last two keypers returned 0.8 to 4 s after the rest.
 
 After the fix for released rounds, 20 cycles changed no served assignment and lost no approval and no acknowledged bid. Three nodes had a leader 2.1 to 5.3 s after a restart with two down.
-A node-by-node upgrade from c8ecc101 in random order had no late round.
+A node-by-node upgrade from c8ecc101 in random order had no late round in two runs. A third, at a load average of 400, had three rounds of up to 4.1 s and refused bids as unscheduled.
 
 ## Tests
 

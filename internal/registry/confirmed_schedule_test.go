@@ -232,26 +232,56 @@ func TestOnlyARegistryMajorityCanLiftTheMinimum(t *testing.T) {
 	c.waitForServedAssignment(gateway, round)
 }
 
-// Each keyper stores an entry only after the registry has signed 60 more, which takes longer than a call's timeout.
-func TestExtensionsAreServedWhileTheKeypersDisksLagBehind(t *testing.T) {
-	t.Parallel()
+// prepareLaggingDisks returns a function after which each keyper stores an entry only once it has
+// fetched 60 more, which takes longer than a call's timeout.
+func (c *fixture) prepareLaggingDisks() (startLagging func()) {
 	const lagEntryCount = 60
-	c := newFixture(t, 1, 4, 10)
-	gateway := c.gateways[0]
 	var isLagging atomic.Bool
 	for _, n := range c.keypers {
 		n.Environment.FS = errorfs.Wrap(n.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			var index uint64
 			if _, err := fmt.Sscanf(operation.Path, "/data/schedule/entry-%010d", &index); err == nil && operation.Kind == errorfs.OpCreate {
-				for isLagging.Load() && gateway.follower.GetEntryCount() < index+lagEntryCount && wakeup.Sleep(t.Context(), time.Millisecond) {
+				for isLagging.Load() && n.follower.GetEntryCount() < index+lagEntryCount && wakeup.Sleep(c.t.Context(), time.Millisecond) {
 				}
 			}
 			return nil
 		}))
 	}
+	return func() { isLagging.Store(true) }
+}
+
+func TestExtensionsAreServedWhileTheKeypersDisksLagBehind(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	gateway, startLagging := c.gateways[0], c.prepareLaggingDisks()
 	c.startExtending()
-	isLagging.Store(true)
+	startLagging()
 	c.waitForServedAssignment(gateway, c.waitForExtensions(gateway).FirstRound)
+}
+
+func TestGatewayDiscardsLostExtensionsWhileTheKeypersDisksLagBehind(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	gateway, startLagging := c.gateways[0], c.prepareLaggingDisks()
+	c.startExtending()
+	lost := c.loseExtensions()
+	c.WaitUntil("a longer confirmed schedule", func() bool {
+		return c.keypers[0].follower.GetConfirmedMark().EntryCount > gateway.follower.GetEntryCount()
+	})
+	startLagging()
+	c.WaitUntil("unconfirmed assignments", func() bool { return c.registries[0].readMetric("tuvalo_unconfirmed_assignments") > 5 })
+	c.checkGatewayFollows(lost)
+}
+
+// loseExtensions restores the registry after an outage of the keypers, and returns an extension that only the stopped gateway holds.
+func (c *fixture) loseExtensions() network.Assignment {
+	restoreBackup := c.backUpRegistry()
+	stopNodes(c.keypers...)
+	lost := c.waitForExtensions(c.gateways[0])
+	stopNodes(c.nodes...)
+	restoreBackup()
+	startNodes(slices.Concat(c.keypers, c.registries)...)
+	return lost
 }
 
 // The restored registry signs one long extension in place of the lost steps.
@@ -281,12 +311,7 @@ func TestReleaseDoesNotMakeANodeServeALostExtension(t *testing.T) {
 	c := newFixture(t, 1, 4, 10)
 	gateway := c.gateways[0]
 	c.startExtending()
-	restoreBackup := c.backUpRegistry()
-	stopNodes(c.keypers...)
-	lost := c.waitForExtensions(gateway)
-	stopNodes(c.nodes...)
-	restoreBackup()
-	startNodes(slices.Concat(c.keypers, c.registries)...)
+	lost := c.loseExtensions()
 	require.NotEqual(t, lost, c.waitForServedAssignment(c.keypers[0], lost.FirstRound).Assignment)
 
 	gateway.Setup = func(runtime *node.Runtime) error {

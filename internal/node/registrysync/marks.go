@@ -122,8 +122,9 @@ func (m *marks) compare(node network.Identity, head *peerpb.ScheduleHead) (isHel
 	if own := m.computeHash(mark.GetRosterVersion(), last); (found || mark.GetEntryCount() == 0) && own != nil && len(mark.GetHash()) > 0 {
 		return bytes.Equal(own, mark.GetHash()), !bytes.Equal(own, mark.GetHash())
 	}
-	isAllConfirmed := Mark{RosterVersion: mark.GetRosterVersion(), EntryCount: mark.GetEntryCount()}.Covers(head)
-	return false, isAllConfirmed && f.heads.hasConflict(node)
+	// A conflict lies within both heads, so it is with the confirmed part if that covers either.
+	confirmed := Mark{RosterVersion: mark.GetRosterVersion(), EntryCount: mark.GetEntryCount()}
+	return false, f.heads.hasConflict(node) && (confirmed.Covers(head) || confirmed.Covers(f.GetHead()))
 }
 
 // getHead returns nil unless the registry node has announced a head recently.
