@@ -9,6 +9,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -66,7 +67,8 @@ func (s bidService) LookupBid(ctx context.Context, request *connect.Request[tuva
 			return nil, err
 		}
 		// A bid that is absent from an incomplete round may have been stored once, as for an expired round.
-		forgotten := max(lookup.ExpiredThrough, min(lookup.ClosedThrough, s.log.GetIncompleteRounds().GetHighest()))
+		closedMarks := s.log.GetIncompleteRounds().Intersect(roundset.New(1, lookup.ClosedThrough))
+		forgotten := max(lookup.ExpiredThrough, closedMarks.GetHighest())
 		response := &tuvalov1.LookupBidResponse{ClosedRound: uint64(lookup.ClosedThrough), ExpiredRound: uint64(forgotten)}
 		if record := lookup.Record; lookup.Found {
 			response.Receipt = s.signReceipt(proof.Receipt{Round: record.Round, Epoch: record.Epoch, Trader: trader, BidID: id, BidHash: record.Hash}, rosterVersion)
