@@ -24,7 +24,20 @@ A recovery's calls return a hash of the list. It fetches each distinct list once
 The first cause also revoked every trader without need, if the missing revocation was among the survivor's unapplied entries. The command now carries the revision that the log must have reached.
 That counts only if the log ends in the term of the recorded entry, because a deposed leader can have other changes under the same revisions.
 
-**Cost.** After such a recovery the exchange enrols its traders again. A revocation that follows an enrolment reads the whole table of traders once.
+**One lost revocation locked out every trader.** Seeds 10125 and 10173 of the node simulation, at commit 719aa04f, restore both groups to a few seconds before one revocation.
+The market recovered by itself, and then refused every bid until the exchange enrolled its traders again. The keypers had the revocation's number, but not its trader.
+They now keep the last 128 revocations with their spans, and a recovery reads those if the registry's list has a gap. An eviction shortens the spans, so it shows as a gap too.
+
+| Option | Result |
+|---|---|
+| Keep all 100,000 at the keypers | Rejected: a register has at most 256 KiB, and each write sends all of it to every keyper |
+| Write the list with each confirmation of the record | Rejected: a link too slow for 64 copies of it would stop all receipts |
+| One attempt before the revocation's confirmation, repeated by the leader's full report | Built. It adds a round trip and an fsync at the keypers to a revocation. If it fails, the old rule applies |
+
+The rule for files of format 3, which have no spans, must see only the registry's list. One change of more than 128 traders leaves the keypers with some of them and no span, which would pass for complete.
+`recoverytest.TestRestoreOfBothGroupsFromBeforeARevocationRevokesNoOtherTrader` failed before. The three tests of the holes above now make such a change, so that they still reach the old rule.
+
+**Cost.** After a recovery that revokes every trader, the exchange enrols them again. A revocation that follows an enrolment reads the whole table of traders once.
 
 **Tests.** `gateway.TestRevocationThatTheRegistryHasEvictedSurvivesARecovery`, `gateway.TestRecoveryFetchesAllRevocationsOverASlowLink` and
 `recoverytest.TestRestoreOfBothGroupsFromJustBeforeAnAcknowledgementIsDetected` failed before the fix.

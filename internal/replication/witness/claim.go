@@ -104,6 +104,11 @@ type Grant struct {
 	known *record
 }
 
+// setRevocations takes a result of mergeRevocations.
+func (g *Grant) setRevocations(entries []*revocation) {
+	g.revocations, g.lastGapRevision = slices.DeleteFunc(slices.Clone(entries), isSpan), findLastGap(entries, g.known.GetRevocationRevision())
+}
+
 // CommitClaim returns once the keypers and a registry majority have synced claim, and the latter knows no higher generation. From then on no
 // older generation acknowledges a bid or a revocation. It may have that effect after an error too.
 func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
@@ -116,8 +121,8 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	if err != nil {
 		return grant, err
 	}
-	grant.revocations, grant.known = slices.DeleteFunc(slices.Clone(gathered.revocations), isSpan), c.getRecord()
-	grant.lastGapRevision = findLastGap(gathered.revocations, grant.known.GetRevocationRevision())
+	grant.known = c.getRecord()
+	grant.setRevocations(gathered.revocations)
 	// Revocation files of format 3 have no spans.
 	if !slices.ContainsFunc(gathered.revocations, isSpan) && grant.getHighestCopiedRevision() >= grant.lastGapRevision {
 		grant.lastGapRevision = 0
@@ -126,6 +131,9 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	// The claim's own responses decide, because a gateway that has just started may not have had a report answered yet.
 	if slices.ContainsFunc(responses, registryAnswer.GetIsMinimumLifted) {
 		witnessed = nil
+	}
+	if err == nil {
+		err = c.keyperRevocations.fillGaps(ctx, &grant, gathered.revocations)
 	}
 	if err != nil && !c.keypers.IsLifted() {
 		return grant, err

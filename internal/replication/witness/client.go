@@ -50,14 +50,15 @@ type Client struct {
 	log      Log
 	reserver *reserver
 	// fullReportDue is signalled when a registry node may lack what was reported before its start.
-	fullReportDue    chan struct{}
-	confirmationDue  chan struct{}
-	hasHeardMajority atomic.Bool
-	witnessedRound   prometheus.Gauge
-	keypers          *quorum.Client
-	positions        *keyperPositions
-	keyperReserver   *keyperReserver
-	keyperPacer      *keyperPacer
+	fullReportDue     chan struct{}
+	confirmationDue   chan struct{}
+	hasHeardMajority  atomic.Bool
+	witnessedRound    prometheus.Gauge
+	keypers           *quorum.Client
+	positions         *keyperPositions
+	keyperReserver    *keyperReserver
+	keyperPacer       *keyperPacer
+	keyperRevocations *keyperRevocations
 	// gathered passes from GatherRevocations to CommitClaim, which only one recovery at a time may call.
 	gathered gatheredRevocations
 
@@ -81,6 +82,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	}
 	c.keypers = quorum.NewClient(runtime, follower)
 	c.positions = newKeyperPositions(c.keypers, runtime.Mesh, runtime.MarketID)
+	c.keyperRevocations = newKeyperRevocations(c.keypers, runtime.MarketID)
 	c.keyperReserver = newKeyperReserver(c.keypers, runtime.MarketID, func(round network.Round) {
 		c.learnRecord(&record{UnwitnessedRound: uint64(round)})
 	})

@@ -70,7 +70,7 @@ func isMissing(copied *revocation, survivorNumber, traderRevision uint64) bool {
 	return cmp.Or(cmp.Compare(copied.GetGeneration(), survivorNumber), cmp.Compare(copied.GetRevision(), traderRevision)) > 0
 }
 
-// CopyRevocations stores the result of list at a registry majority. It fails if a recovery may have missed them.
+// CopyRevocations stores the result of list at a registry majority, and offers it to the keypers. It fails if a recovery may have missed them.
 func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, error)) error {
 	before, err := c.group.GetCheckpoint(ctx)
 	if err != nil {
@@ -96,6 +96,10 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	}
 	if c.isSuperseded(before.Generation) {
 		return errors.New("the gateways were recovered during the revocation")
+	}
+	// The keypers get the copies before the revision that makes a recovery look for them. A full report repeats a failed write.
+	if err := c.keyperRevocations.writeCopies(ctx, request); err != nil {
+		c.runtime.Log.Debug("revocations not copied to the keypers", "error", err)
 	}
 	c.learnRecord(&record{RevocationRevision: highestRevision})
 	return nil

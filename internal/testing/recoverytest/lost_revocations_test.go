@@ -41,12 +41,33 @@ func (r *run) deleteRegistryRevocations() {
 	require.NoError(r, os.Remove(files[0]))
 }
 
+// revokeBeyondKeyperLimit revokes trader together with so many others that the keypers keep no copy for it. They prefer low identities.
+func (r *run) revokeBeyondKeyperLimit(trader network.Identity) {
+	traders := []network.Identity{trader}
+	for index := range witness.MaxKeyperRevocationCount {
+		traders = append(traders, network.Identity{30: byte(index >> 8), 31: byte(index)})
+	}
+	require.NoError(r, r.exchange.RevokeTraders(r.ctx, traders...))
+}
+
+func TestRestoreOfBothGroupsFromBeforeARevocationRevokesNoOtherTrader(t *testing.T) {
+	t.Parallel()
+	r := startWithLongRounds(t)
+	kept, revoked := getIdentity(r.enrollNewTrader()), getIdentity(r.enrollNewTrader())
+	restored := r.GetNodes(network.RoleGateway, network.RoleRegistry)
+	backup := r.copyRunningNodes(restored)
+	require.NoError(t, r.exchange.RevokeTraders(r.ctx, revoked))
+	traders := r.listTradersAfterRestore(restored, backup)
+	require.Contains(t, traders, client.Trader{Identity: kept})
+	require.NotContains(t, traders, client.Trader{Identity: revoked})
+}
+
 func TestRestoreRevivesNoTraderWhoseEnrolmentWasNotAppliedInTheBackup(t *testing.T) {
 	t.Parallel()
 	r := startWithLongRounds(t)
 	restored, trader := r.GetNodes(network.RoleGateway, network.RoleRegistry), getIdentity(r.enrollNewTrader())
 	backup := r.copyRunningNodes(restored)
-	require.NoError(t, r.exchange.RevokeTraders(r.ctx, trader))
+	r.revokeBeyondKeyperLimit(trader)
 	require.NotContains(t, r.listTradersAfterRestore(restored, backup), client.Trader{Identity: trader})
 }
 
@@ -55,7 +76,7 @@ func TestLaterRevocationHidesNoLostOne(t *testing.T) {
 	r := startWithLongRounds(t)
 	first, second := getIdentity(r.enrollNewTrader()), getIdentity(r.enrollNewTrader())
 	r.backUpDisks()
-	require.NoError(t, r.exchange.RevokeTraders(r.ctx, first))
+	r.revokeBeyondKeyperLimit(first)
 	r.deleteRegistryRevocations()
 	require.NoError(t, r.exchange.RevokeTraders(r.ctx, second))
 	traders := r.listTradersAfterRestore(r.gateways, r.backups[0])
@@ -78,7 +99,7 @@ func TestRevocationThatOnlyTheSurvivorsUnappliedEntriesHoldRevokesNoOtherTrader(
 	t.Parallel()
 	r := startWithLongRounds(t)
 	kept, revoked := getIdentity(r.enrollNewTrader()), getIdentity(r.enrollNewTrader())
-	require.NoError(t, r.exchange.RevokeTraders(r.ctx, revoked))
+	r.revokeBeyondKeyperLimit(revoked)
 	backup := r.copyRunningGateways()
 	require.NoError(t, r.recordBid(r.ctx, 100))
 	r.deleteRegistryRevocations()
