@@ -240,7 +240,7 @@ func (g *Group) Run(ctx context.Context) error {
 			err = g.store.prepareRestart(restart)
 		}
 		if isDamage(err) {
-			g.publishStatus(Status{Waiting: "repairing damaged files; start the other members, which hold the copies"}, route{})
+			g.publishStatus(Status{Waiting: waitingForCopies}, route{})
 			err = g.repairer.repairStore(ctx, err)
 		}
 		if errors.Is(err, errShutdown) {

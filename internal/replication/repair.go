@@ -116,6 +116,7 @@ func (r *repairer) repairStore(ctx context.Context, damage error) error {
 		return nil
 	}
 	startedAt := time.Now()
+	connectedSince := startedAt
 	defer r.isLogUnreadable.Store(false)
 	for attemptCount := 1; damage == nil || isDamage(damage); attemptCount++ {
 		err := r.tryRepair(ctx, attemptCount >= minRepairAttempts, time.Since(startedAt) > lossTimeout)
@@ -131,6 +132,7 @@ func (r *repairer) repairStore(ctx context.Context, damage error) error {
 		case attemptCount&(attemptCount-1) == 0:
 			r.log.Warn("repair the replica's files", "attempt_count", attemptCount, "damage", damage, "error", err)
 		}
+		connectedSince = r.publishRepairAdvice(connectedSince)
 		if !wakeup.Sleep(ctx, min(time.Duration(attemptCount)*maintenanceInterval, maxRepairDelay)) {
 			return errShutdown
 		}
