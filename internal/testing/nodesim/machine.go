@@ -113,10 +113,9 @@ func (m *machine) start() {
 	local := &http.Client{Transport: &http.Transport{DialContext: m.host.DialContext}}
 	started := &process{cancel: cancel, exited: make(chan struct{}), localClient: local}
 	config := m.config
-	m.process, m.config.Bootstrap = started, false
+	m.process, m.startedAt, m.config.Bootstrap = started, time.Now(), false
 	started.Process = simruntime.StartProcess(func() {
 		err := m.runServer(ctx, config, started)
-		m.startedAt = time.Now()
 		m.process = nil
 		m.host.CloseSockets()
 		close(started.exited)
