@@ -71,8 +71,10 @@ type batchOutcome struct {
 	err      error
 	// copyCount is the number of requests with the bid that may have reached a gateway.
 	copyCount int
-	// isExposed is set, and nothing else, if the bid was withheld because its round is due.
+	// isExposed is set if the bid was withheld because its round is due. The outcome then has only lastError.
 	isExposed bool
+	// lastError is the last failure of a request that could have delivered the bid in time, or nil.
+	lastError error
 }
 
 // batch is one request, which is repeated until a gateway answers it or all of
@@ -111,6 +113,13 @@ func (b *batch) leave() bool {
 	return last
 }
 
+func (b *batch) getLastError() error {
+	if pointer := b.lastError.Load(); pointer != nil {
+		return *pointer
+	}
+	return nil
+}
+
 // sendInBatch queues a bid and waits for a gateway's verdict or the end of ctx.
 func (c *Client) sendInBatch(ctx context.Context, sealed *bid.Sealed) batchOutcome {
 	item := &submission{ctx: ctx, sealed: sealed, outcome: make(chan batchOutcome, 1)}
@@ -146,11 +155,7 @@ func (s *submission) abandon(ended context.Context) batchOutcome {
 			return outcome
 		}
 	}
-	var lastError error
-	if pointer := joined.lastError.Load(); pointer != nil {
-		lastError = *pointer
-	}
-	outcome.err = explainTimeout(ended, lastError)
+	outcome.err = explainTimeout(ended, joined.getLastError())
 	return outcome
 }
 
@@ -352,7 +357,7 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 func refuseExposedBids(items []*submission) (remaining []*submission) {
 	for _, item := range items {
 		if item.sealed.IsExposed() {
-			item.outcome <- batchOutcome{isExposed: true}
+			item.outcome <- batchOutcome{isExposed: true, lastError: item.batch.getLastError()}
 		} else {
 			remaining = append(remaining, item)
 		}

@@ -100,9 +100,14 @@ func TestRetryIsNotSentAfterItsRoundHasBecomeDue(t *testing.T) {
 	}))
 	result := make(chan error, 1)
 	go func() { _, err := m.client.Submit(ctx, sealed); result <- err }()
-	<-failures
+	// One gateway is then called again, so the client has received its first failure.
+	for range len(m.Genesis.Roster.Gateways) + 1 {
+		<-failures
+	}
 	check(m.client.GetRelease(ctx, 9))
-	require.ErrorIs(t, <-result, client.ErrTooLate)
+	err := <-result
+	require.ErrorIs(t, err, client.ErrTooLate)
+	require.ErrorContains(t, err, "unavailable: starting")
 }
 
 // Every node reports round 7, but the later rounds have been due for an hour.

@@ -123,7 +123,11 @@ func (c *Client) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed) (*
 	for {
 		outcome := c.sendInBatch(ctx, sealed)
 		if outcome.isExposed {
-			return nil, newExposureError(sealed)
+			refusal := newExposureError(sealed)
+			if outcome.lastError != nil {
+				refusal.Message += fmt.Sprintf(" (last error: %v)", outcome.lastError)
+			}
+			return nil, refusal
 		}
 		unansweredCount += outcome.copyCount
 		if outcome.err != nil {

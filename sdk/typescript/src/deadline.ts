@@ -64,14 +64,23 @@ export class Scope {
     this.#failureSource = source;
   }
 
+  #getLastError(): Error | undefined {
+    return (this.#failureSource && this.#failureSource.#lastError) ?? this.#lastError;
+  }
+
+  /** Returns a suffix for an error's message, which is empty if no node has failed. */
+  formatLastError(): string {
+    const lastError = this.#getLastError();
+    return lastError === undefined ? "" : ` (last error: ${lastError.message})`;
+  }
+
   /** Replaces the timeout. One above MAX_TIMER_MS never fires. */
   setTimeout(timeoutMs: number): this {
     clearTimeout(this.#timer);
     if (timeoutMs <= MAX_TIMER_MS && !this.signal.aborted) {
       this.#timer = setTimeout(() => {
-        const lastError = (this.#failureSource && this.#failureSource.#lastError) ?? this.#lastError;
-        const detail = lastError === undefined ? "" : ` (last error: ${lastError.message})`;
-        this.end(new TimeoutError(`no valid answer within ${Math.round(timeoutMs)} ms${detail}`, { cause: lastError?.cause }));
+        const message = `no valid answer within ${Math.round(timeoutMs)} ms${this.formatLastError()}`;
+        this.end(new TimeoutError(message, { cause: this.#getLastError()?.cause }));
       }, timeoutMs);
     }
     return this;

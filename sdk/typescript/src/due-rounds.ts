@@ -44,8 +44,8 @@ export function isUnsent(bid: SealedBid): boolean {
 /** The client's own refusal of a bid whose round is due. */
 export class ExposureError extends RefusalError {}
 
-export function createExposureError(bid: SealedBid): RefusalError {
-  return new ExposureError("too_late", `round ${bid.round} is already due or within the send margin, so anyone could read the bid; it was not sent`);
+export function createExposureError(bid: SealedBid, messageSuffix = ""): RefusalError {
+  return new ExposureError("too_late", `round ${bid.round} is already due or within the send margin, so anyone could read the bid; it was not sent${messageSuffix}`);
 }
 
 /** Reports whether sending `bid` would disclose its payload, now or within `leadMs`. */

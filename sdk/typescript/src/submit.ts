@@ -158,7 +158,9 @@ export class Submitter {
   async #sendRequest(gateway: Endpoint, signal: AbortSignal, waiting: Set<Submission>): Promise<Verdict[]> {
     // A round may have become due while its bid was waiting.
     for (const submission of waiting) {
-      if (this.#mayExpose(submission.bid) && waiting.delete(submission)) submission.reject(createExposureError(submission.bid));
+      if (this.#mayExpose(submission.bid) && waiting.delete(submission)) {
+        submission.reject(createExposureError(submission.bid, submission.scope.formatLastError()));
+      }
     }
     const sent = [...waiting];
     if (sent.length === 0) return [];

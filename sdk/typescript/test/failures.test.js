@@ -301,7 +301,7 @@ test("a retry is not sent after its round has become due", async (context) => {
     throw new ConnectError("starting", Code.Unavailable, { "Tuvalo-Nothing-Stored": "true" });
   };
   const trading = createTradingClient(context, 5, { triggeredRound: 5n }, { submitBids: [passRound, refuseBids(RefusalReason.NOT_ENROLLED)] });
-  await assert.rejects(trading.client.submit(await trading.client.seal(lateTrader, 7, "1")), NOT_SENT);
+  await assert.rejects(trading.client.submit(await trading.client.seal(lateTrader, 7, "1")), { ...NOT_SENT, message: /it was not sent \(last error: .*starting\)/ });
 });
 
 test("a stale trigger does not overrule the local clock", async (context) => {
