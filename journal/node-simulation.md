@@ -55,6 +55,9 @@ Four of the seven new ones showed only as `late_opened_at`, whose bound of 1 s i
 Seeds also reach two behaviours that are not fixed here. If every replica is wiped or damaged beyond its parity, the group can wait for good, and advises starting members that already run.
 And if both groups are restored to before a trader's revocation, the automatic recovery revokes every trader, which the checker reports as `wrong_refusal`.
 
+Two failures in a later batch of 70 seeds are not explained. A round opened 8.7 s after its release, in a run that dropped the clients' connections silently.
+And after bit rot at all three gateways, a recovery found no whole copy of two rounds.
+
 ## Flaws of the harness
 
 - Bit rot hit the same record at every gateway. Nothing is promised for that, so only a minority's copies of a segment are damaged now.

@@ -140,7 +140,11 @@ func (s *simulation) damageMinority(current *step) {
 
 // rotGroup damages every member of a Raft group, which must repair itself from its parity and its peers' intact blocks.
 func (s *simulation) rotGroup(current *step) {
-	targets, release := reserveMachines(drawElement(current.random, s.cluster.registry, s.drawMarket(current)).listMembers())
+	selected := drawElement(current.random, s.cluster.registry, s.drawMarket(current))
+	if selected.countTolerated() == 0 {
+		return // A single gateway has no peer from which to repair its log.
+	}
+	targets, release := reserveMachines(selected.listMembers())
 	defer release()
 	s.replaceDisks(current, targets, drawDamage(current, simdisk.FlippedBit))
 }
