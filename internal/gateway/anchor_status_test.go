@@ -124,13 +124,17 @@ func TestRoundsOfAnOutageAreDecidedAfterwards(t *testing.T) {
 			for _, role := range roles {
 				devnettest.StopNodes(n.GetNodes(role)...)
 			}
+			// Without triggers, no later round can close before it is due.
+			lastClosed := n.Genesis.GetDueRound(time.Now().Add(network.DefaultCutoffMargin)) + 1
 			round := n.getUnsignedRound()
 			wait.Until(t, wait.NewCheck("the trigger time", func() bool { return n.Genesis.GetDueRound(time.Now()) > round }))
 			for _, member := range n.GetNodes(roles...) {
 				member.Start()
 			}
 			for _, gateway := range n.gateways {
-				n.waitForAnchorStatus(gateway, round, statusUnanchored)
+				for missed := lastClosed + 1; missed <= round; missed++ {
+					n.waitForAnchorStatus(gateway, missed, statusUnanchored)
+				}
 			}
 			if slices.Contains(roles, network.RoleRegistry) {
 				// The earlier processes may have signed a round that closed just before their end or just after it.
