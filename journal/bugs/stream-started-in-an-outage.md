@@ -10,7 +10,7 @@ So the cursor records the time of the first start before any call. If the answer
 | Rejected | Reason |
 |---|---|
 | Subtract the waited time from the answer | A node that returns first reports the round from before the outage, so the stream would start as much too early |
-| Search the proofs for the last round that had opened at the start | It also covers rounds that were already overdue then, but needs the default market. Those rounds need `--from` |
+| Search the proofs at every first start | A named market's stream could not start while the default market is down. Only a start that has waited [does so](../client-check.md#overdue-rounds), for the rounds that were already overdue |
 
 Two earlier calls had timeouts too: the lookup of a named market, and that of a replaced root key. My first fix repeated the second only after a timeout of 10 s, but it has its own of 5 s.
 The test now rotates the key first.
