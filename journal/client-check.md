@@ -70,6 +70,7 @@ times of issue, extensions that are signed again, marks for lost anchors, and th
 | `TestSnapshotsDuringARollingUpgrade` | As strict: it retries only before the first upgrade |
 | `late_opened_at` | Exact. It needs half of the signers both late and absent, and the median is the upper one |
 | `undecided_round` | A new rule, with a test on each side of its exceptions. It sets no deadline, so a late restart of a registry majority excuses any earlier round that was never decided |
+| Three new tests of undecided rounds | Two missed their precondition on a busy machine. They now select a round that the running nodes have countersigned, or that opens without its anchor. Why one opened anchored during the stall is not established |
 | `vectors.test.js` | It failed, because it also mutated the gateway's claimed anchor status, which the SDK never reads. It omits that field now |
 
 ## Open: a whole outage can stay undecided

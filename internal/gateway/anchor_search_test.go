@@ -216,12 +216,9 @@ func (n *fixture) withholdCountersignatures() {
 	n.gateways[0].Server.Runtime.Mesh.Handle(transport.KindCountersignature, func(network.Identity, []byte) {})
 }
 
-// hideAnchor returns a round whose countersignatures every registry node has served to a client, and that the gateway
-// could not fetch for roundCount rounds. It then restarts the registry nodes, the first one without its countersignatures.
-func (n *fixture) hideAnchor(roundCount network.Round) (round network.Round) {
-	registries := n.GetNodes(network.RoleRegistry)
-	n.withholdCountersignatures()
-	firstRound := n.Genesis.GetDueRound(time.Now().Add(anchor.Window)) + 1
+// waitForCountersignedRound returns a due round that all of registries have countersigned since the call.
+func (n *fixture) waitForCountersignedRound(registries []*devnettest.InProcessNode) (round network.Round) {
+	firstRound := n.getUnsignedRound()
 	wait.Until(n.t, wait.NewCheck("a countersigned round", func() bool {
 		round = n.Genesis.GetDueRound(time.Now())
 		return round >= firstRound && !slices.ContainsFunc(registries, func(signer *devnettest.InProcessNode) bool {
@@ -230,6 +227,15 @@ func (n *fixture) hideAnchor(roundCount network.Round) (round network.Round) {
 			return err != nil || response.Msg.GetOffer() == nil
 		})
 	}))
+	return round
+}
+
+// hideAnchor returns a round whose countersignatures every registry node has served to a client, and that the gateway
+// could not fetch for roundCount rounds. It then restarts the registry nodes, the first one without its countersignatures.
+func (n *fixture) hideAnchor(roundCount network.Round) (round network.Round) {
+	registries := n.GetNodes(network.RoleRegistry)
+	n.withholdCountersignatures()
+	round = n.waitForCountersignedRound(registries)
 	time.Sleep(time.Until(n.Genesis.GetTriggerTime(round + roundCount)))
 	require.Equal(n.t, statusUndecided, n.fetchAnchorStatus(n.gateways[0], round))
 	devnettest.StopNodes(registries...)

@@ -86,7 +86,7 @@ func TestRoundIsUndecidedUntilTwoAbsentRegistryNodesDenyIt(t *testing.T) {
 	gateway, registries := n.gateways[0], n.GetNodes(network.RoleRegistry)
 	n.openAnchoredRound()
 	devnettest.StopNodes(registries[:2]...)
-	round := n.getUnsignedRound()
+	round := n.waitForCountersignedRound(registries[2:])
 	require.Equal(t, proof.Undecided, requireValue(n.exchange.OpenRound(n.ctx, round))(t).AnchorStatus)
 	require.Equal(t, statusUndecided, n.fetchSummary(gateway, round).GetAnchorStatus())
 
@@ -210,7 +210,7 @@ func TestLeaderAsksTheRegistryToKeepOnlyUndecidedAndFutureRounds(t *testing.T) {
 	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 3, GatewayCount: 1, EpochDuration: time.Hour})
 	registries, anchoredRound := n.GetNodes(network.RoleRegistry), n.openAnchoredRound().Round
 	registries[0].Stop()
-	undecidedRound := n.getUnsignedRound()
+	undecidedRound := n.waitForCountersignedRound(registries[1:])
 	requireValue(n.client.GetProof(n.ctx, undecidedRound+5))(t)
 	var report atomic.Pointer[roundset.Set]
 	registries[1].Server.Runtime.Mesh.Handle(transport.KindNeededRounds, func(_ network.Identity, payload []byte) {

@@ -48,7 +48,8 @@ func TestRoundThatGetsItsAnchorLateOpensAsUndecided(t *testing.T) {
 		var round network.Round
 		round, served = openDuringStall()
 		requireValue(n.client.GetProof(n.ctx, round+4))(t)
-		return n.hasAnchor(n.gateways[0], round)
+		// A round that opens with its anchor has not got it late.
+		return served != proof.Anchored && n.hasAnchor(n.gateways[0], round)
 	}))
 	require.Equal(t, proof.Undecided, served)
 }
