@@ -22,4 +22,4 @@ The TypeScript SDK and the live page verify only receipts and what was saved wit
 
 Tests: `TestVerifyReadsRawResponsesAboutRounds`, `TestGetProofsResponseVerifies`, `TestFalseResponseAboutARoundIsRefused`,
 `TestProofFileOfACreatedMarketVerifies`, `TestResponseForAMarkedRoundVerifies`, `TestAuditAcceptsAReceiptWithItsOwnRosters`, `TestReceiptsAfterATornLineAreVerified`,
-`TestReceiptOfAnUnknownRosterIsWorthARetry`, `TestLargeEvidenceOfOneBidIsRead`, and the TypeScript SDK's `evidence.test.js` and `markets.test.js`.
+`TestUnknownRosterIsRetryableOnlyWhileTheScheduleCannotSync`, `TestLargeEvidenceOfOneBidIsRead`, and the TypeScript SDK's `evidence.test.js` and `markets.test.js`.

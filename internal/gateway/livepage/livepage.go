@@ -61,7 +61,7 @@ func Register(mux *http.ServeMux, config Config) {
 	handle("GET /live/state.json", s.serveSnapshot)
 	handle("GET /live/rounds/{round}", s.serveLookup(s.describeRound))
 	handle("GET /live/rounds/{round}/proof.json", s.serveLookup(s.exportProof))
-	handle("POST /live/receipt", s.serveLookup(s.checkReceipt))
+	handle("POST /live/receipt", s.serveLookup(s.checkReceipts))
 }
 
 func (s *server) serveSnapshot(writer http.ResponseWriter, _ *http.Request) {

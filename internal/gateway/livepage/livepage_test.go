@@ -25,13 +25,15 @@ type testGateway struct {
 	mux        *http.ServeMux
 	entries    []*network.ScheduleEntry
 	buildCount int
+
+	isRegistryDown bool
 }
 
 func newTestGateway(t *testing.T) *testGateway {
 	g := &testGateway{Network: networktest.New(t, networktest.Options{}), mux: http.NewServeMux()}
 	g.entries = []*network.ScheduleEntry{g.Assign(0, 3, 10, 1), g.Assign(1, 11, 12, 1), g.Assign(2, 13, 22, 3)}
-	isConnected, explain := func(network.Identity) bool { return true }, func() string { return "" }
-	Register(g.mux, Config{Schedule: g, Releases: g, IsConnected: isConnected, ExplainRefusals: explain, GetStatus: func() *tuvalov1.NodeStatus {
+	explain := func() string { return "" }
+	Register(g.mux, Config{Schedule: g, Releases: g, History: testHistory{gateway: g}, IsConnected: g.isConnected, ExplainRefusals: explain, GetStatus: func() *tuvalov1.NodeStatus {
 		g.buildCount++
 		return &tuvalov1.NodeStatus{TriggeredRound: 6, ReleasedRound: 5, FirstScheduledRound: 3, LastScheduledRound: 22}
 	}})
@@ -39,6 +41,20 @@ func newTestGateway(t *testing.T) *testGateway {
 }
 
 func (g *testGateway) GetChain() *network.Chain { return g.Chain }
+
+func (g *testGateway) isConnected(identity network.Identity) bool {
+	registry := g.Chain.GetLatestRoster().GetMembers(network.RoleRegistry)
+	return !g.isRegistryDown || !slices.ContainsFunc(registry, func(member network.Member) bool { return member.Identity == identity })
+}
+
+func (g *testGateway) probeRegistry() error {
+	if g.isRegistryDown {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+func (g *testGateway) SyncSchedule(context.Context) error { return g.probeRegistry() }
 
 func (g *testGateway) GetEntry(round network.Round) (*network.ScheduleEntry, error) {
 	for _, entry := range g.entries {

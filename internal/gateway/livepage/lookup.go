@@ -7,15 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
-	"connectrpc.com/connect"
-
-	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -52,12 +47,15 @@ const (
 	stateMissing = "missing"
 )
 
-var errPending = errors.New("has not opened at this gateway yet")
+var (
+	errPending        = errors.New("has not opened at this gateway yet")
+	errTooManyLookups = errors.New("this gateway is answering too many lookups")
+)
 
 func (s *server) serveLookup(answer func(context.Context, *http.Request) ([]byte, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if !s.lookups.Allow() {
-			writeError(writer, http.StatusTooManyRequests, errors.New("this gateway is answering too many lookups"))
+			writeError(writer, http.StatusTooManyRequests, errTooManyLookups)
 			return
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), lookupTimeout)
@@ -66,6 +64,8 @@ func (s *server) serveLookup(answer func(context.Context, *http.Request) ([]byte
 		encoded, err := answer(ctx, request)
 		if _, isMistake := errors.AsType[requestError](err); isMistake {
 			writeError(writer, http.StatusBadRequest, err)
+		} else if errors.Is(err, errTooManyLookups) {
+			writeError(writer, http.StatusTooManyRequests, err)
 		} else if err != nil {
 			writeError(writer, http.StatusServiceUnavailable, err)
 		} else {
@@ -86,8 +86,10 @@ func (s *server) explainUnavailable(round network.Round) error {
 }
 
 func (s *server) explainDelay() string {
-	shortage := s.describeGroup(s.Schedule.GetChain().GetGateways()).explainShortage("voting gateways")
-	return cmp.Or(shortage, s.ExplainRefusals(), "this gateway is catching up")
+	chain := s.Schedule.GetChain()
+	gatewayShortage := s.describeGroup(chain.GetGateways()).explainShortage("voting gateways")
+	registryShortage := s.describeGroup(chain.GetLatestRoster().GetMembers(network.RoleRegistry)).explainShortage("registry nodes")
+	return cmp.Or(gatewayShortage, registryShortage, s.ExplainRefusals(), "this gateway is catching up")
 }
 
 // checkReleased explains why a round has no key, so that no lookup waits for it.
@@ -182,81 +184,4 @@ func (s *server) exportProof(ctx context.Context, request *http.Request) ([]byte
 		err = errors.Join(writer.Add(chain, entry, found), writer.Close())
 	}
 	return file.Bytes(), err
-}
-
-type receiptVerdict struct {
-	IsDue           bool               `json:"due"`
-	Round           network.Round      `json:"round"`
-	BidID           bid.ID             `json:"bid_id"`
-	State           string             `json:"state"`
-	MayBeIncomplete bool               `json:"may_be_incomplete"`
-	AnchorStatus    proof.AnchorStatus `json:"anchor_status,omitempty"`
-}
-
-func (s *server) checkReceipt(ctx context.Context, request *http.Request) ([]byte, error) {
-	chain := s.Schedule.GetChain()
-	var receipt *proof.Receipt
-	data, err := io.ReadAll(request.Body)
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, requestError{fmt.Errorf("this text is larger than %d KiB; paste one receipt", maxReceiptSize>>10)}
-	}
-	if !bytes.ContainsRune(data, '{') {
-		return nil, requestError{errors.New(`this is not a receipt's JSON; "tuvalo bid submit --json" prints that, ` +
-			`and "tuvalo bid lookup BID_ID --json" prints it again`)}
-	}
-	if err == nil {
-		receipt, err = proof.ParseReceipt(data)
-	}
-	if err == nil {
-		err = receipt.Verify(chain)
-	}
-	if err == nil {
-		// The viewer takes the verdict for all of the text, which may be the output of "bid check".
-		// The verdict on an absence is this gateway's own, so the text need not prove one.
-		err = proof.AssumeSortedLeaves(proof.VerifyEvidence(ctx, chain, bytes.NewReader(data), func(proof.Finding) error { return nil }))
-	}
-	if errors.Is(err, network.ErrUnknownRoster) {
-		return nil, fmt.Errorf("this gateway may be behind, or the receipt was changed: %w", err)
-	} else if err != nil {
-		return nil, requestError{fmt.Errorf("this is not a valid receipt of %s: %w", describeMarket(chain), err)}
-	}
-	verdict, err := s.findVerdict(ctx, receipt)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(verdict)
-}
-
-func describeMarket(chain *network.Chain) string {
-	if len(chain.GetLatestRoster().Markets) == 0 {
-		return "this network"
-	}
-	return "market " + chain.GetMarketName()
-}
-
-func (s *server) findVerdict(ctx context.Context, receipt *proof.Receipt) (receiptVerdict, error) {
-	verdict := receiptVerdict{Round: receipt.Round, BidID: receipt.BidID, State: statePending, IsDue: s.isDue(receipt.Round)}
-	if uint64(receipt.Round) > s.GetStatus().GetReleasedRound() {
-		isStored, mayBeIncomplete, err := s.History.FindBid(ctx, receipt)
-		if err != nil {
-			return verdict, fmt.Errorf("the receipt is valid, but its bid cannot be looked up yet: %s", s.explainDelay())
-		}
-		if verdict.MayBeIncomplete = mayBeIncomplete; !isStored {
-			verdict.State = stateMissing
-		}
-		return verdict, nil
-	}
-	inclusion, err := s.History.WaitInclusion(ctx, receipt.Round, receipt.BidHash)
-	switch {
-	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
-		verdict.State = stateExpired
-	case err != nil:
-		return verdict, fmt.Errorf("the receipt is valid; %w", s.explainUnavailable(receipt.Round))
-	case slices.ContainsFunc(inclusion.Leaves, func(leaf proof.Leaf) bool { return leaf.BidHash == receipt.BidHash }):
-		verdict.State = stateIncluded
-	default:
-		verdict.State = stateAbsent
-	}
-	verdict.AnchorStatus, verdict.MayBeIncomplete = inclusion.AnchorStatus, inclusion.Root.MayBeIncomplete
-	return verdict, nil
 }

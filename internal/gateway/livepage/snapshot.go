@@ -23,6 +23,7 @@ const (
 // Schedule is the part of registrysync.Follower that the page reads.
 type Schedule interface {
 	GetChain() *network.Chain
+	SyncSchedule(context.Context) error
 	FetchEntry(context.Context, network.Round) (*network.ScheduleEntry, error)
 	GetEntry(network.Round) (*network.ScheduleEntry, error)
 }

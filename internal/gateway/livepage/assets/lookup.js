@@ -54,12 +54,16 @@ class Lookup {
     for (let attemptCount = 0; !signal.aborted; attemptCount++) {
       const { answer, error, isRetryable } = await fetchAnswer(path, options);
       if (signal.aborted) return;
-      setText(this.message, answer ? this.drawAnswer(answer) : error + (isRetryable ? " Retrying." : ""));
-      this.message.classList.toggle("warning", !answer || answer.state === "absent" || answer.state === "missing");
+      // A text with several receipts has an array of answers.
+      const answers = [answer ?? []].flat();
+      setText(this.message, answer ? answers.map(this.drawAnswer).join("\n") : error + (isRetryable ? " Retrying." : ""));
+      this.message.classList.toggle("warning", !answer || answers.some(({ state }) => state === "absent" || state === "missing"));
       if (attemptCount === 0) this.message.closest("section").scrollIntoView({ block: "nearest" });
       const retryAt = performance.now() + RETRY_DELAY_MS;
-      if (answer?.state === "pending") await waitForSnapshot(signal, (state) => state.released_round >= answer.round);
-      else if (isRetryable || answer?.state === "missing" || answer?.anchor_status === "undecided") await waitForSnapshot(signal, () => performance.now() >= retryAt);
+      const pendingRounds = answers.filter(({ state }) => state === "pending").map(({ round }) => round);
+      const needsRetry = isRetryable || answers.some(({ state, anchor_status: anchorStatus }) => state === "missing" || anchorStatus === "undecided");
+      if (needsRetry) await waitForSnapshot(signal, () => performance.now() >= retryAt);
+      else if (pendingRounds.length > 0) await waitForSnapshot(signal, (state) => state.released_round >= Math.min(...pendingRounds));
       else return;
     }
   }
@@ -120,11 +124,22 @@ function showAddressedRound() {
   else if (text !== "") setText(roundLookup.message, `"${text.slice(0, 40)}" is not a round number.`);
 }
 
-getElement("round-form").addEventListener("submit", (event) => {
+/** Changes the address without a page load, which would clear the pasted receipt. */
+function navigateToRound(event, search) {
   event.preventDefault();
-  const search = `?${new URLSearchParams({ round: getElement("round-input").value })}`;
   if (search !== location.search) history.pushState(null, "", search);
   showAddressedRound();
+}
+
+getElement("round-form").addEventListener("submit", (event) => {
+  navigateToRound(event, `?${new URLSearchParams({ round: getElement("round-input").value })}`);
+});
+getElement("rounds").addEventListener("click", (event) => {
+  const link = event.target.closest("a");
+  if (!link || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
+  // The table is not redrawn while one of its links has the focus.
+  getElement("round-form").querySelector("button").focus({ preventScroll: true });
+  navigateToRound(event, link.search);
 });
 getElement("round-input").addEventListener("input", () => roundLookup.clearAnswer());
 addEventListener("popstate", showAddressedRound);

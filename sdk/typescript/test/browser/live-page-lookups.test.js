@@ -105,6 +105,23 @@ test("a verdict is shown only beside its own receipt", async () => {
   assert.match(await page.textContent("#receipt-message"), /not a valid receipt/);
 });
 
+test("a round's link keeps the pasted receipt and its verdict", async () => {
+  await checkReceipt(receipt, /is in round/);
+  await page.focus("#rounds tr:nth-child(2) a");
+  const round = await page.evaluate(() => document.activeElement.textContent);
+  await Promise.all([page.waitForURL(`**/?round=${round}`), page.keyboard.press("Enter")]);
+  await assertRoundIsShown(round);
+  assert.equal(await page.inputValue("#receipt-input"), JSON.stringify(receipt));
+  assert.match(await page.textContent("#receipt-message"), /is in round/);
+});
+
+test("each of several receipts gets a verdict that updates by itself", async () => {
+  const later = await submitBid("+4");
+  await checkReceipt(`${JSON.stringify(receipt)}\n${JSON.stringify(later)}\n`, /receipt|is in round/);
+  assert.match(await page.textContent("#receipt-message"), new RegExp(`^Bid ${receipt.bid_id} is in round.*\\n.*${later.bid_id}`));
+  await waitForText("#receipt-message", new RegExp(`\\nBid ${later.bid_id} is in round ${later.round}`));
+});
+
 test("evidence with an altered field is refused", async () => {
   await checkReceipt({ ...receipt, trigger_time: "2031-01-01T00:00:00Z" }, /not a valid receipt.*trigger.time/);
   const check = JSON.parse(await devnet.runTuvalo("bid check - --json", JSON.stringify(receipt)));
