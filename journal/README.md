@@ -138,6 +138,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [opening-after-a-recovery](opening-after-a-recovery.md) | Opening due rounds before a majority has joined | |
 | [lost-majority](lost-majority.md) | Rebuilding a group, and incomplete rounds | In part: detecting a rollback, and which rounds are marked, by [generations](generations.md) |
 | [revocations-outside-the-gateways](revocations-outside-the-gateways.md) | Revocations that survive a recovery | |
+| [keyper-witness](keyper-witness.md) | Signed registers at the keypers, and no confirmation by a timeout | |
 
 ## Markets
 
@@ -187,6 +188,8 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [test-clusters](test-clusters.md) | One cluster for all tests of whole nodes | |
 | [test-reliability](test-reliability.md) | Tests on two cores and under load | |
 | [clean-clone](clean-clone.md) | The README on a clean clone | |
+| [node-simulation-mutations](node-simulation-mutations.md) | Which former bugs the node simulation finds | |
+| [node-simulation](node-simulation.md) | Whole nodes on virtual time, from a seed | |
 
 ## Reviews and fault checks
 
@@ -208,6 +211,8 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [second-upgrade-check](second-upgrade-check.md) | The same from the second version, and one run of every fault scenario | |
 | [final-fault-check](final-fault-check.md) | The promises under faults, and the upgrade, on one commit | |
 | [recorded-facts-check](recorded-facts-check.md) | Anchor states, verified repair and credentials, on real processes | |
+| [client-check](client-check.md) | The clients' fixes on real processes, and a second reading of changed tests | |
+| [witness-check](witness-check.md) | The witness rule, on real processes | |
 
 ## Measurements
 
@@ -230,6 +235,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 
 - [An anchored, unsorted tree proved a present bid absent](bugs/absence-from-an-unsorted-tree.md)
 - [One failed accept ended a node](bugs/accept-errors.md)
+- [An address change after a restore can contradict a confirmed roster](bugs/address-change-after-a-restore.md)
 - [No `tuvalo admin` command reached a node with remote metrics](bugs/admin-commands-behind-tls.md)
 - [A round stayed unanchored after two of its signers were wiped](bugs/anchor-search-without-copies.md)
 - [Any local user could run `admin recover` and `admin declare-lost`](bugs/any-local-user-can-discard-data.md)
@@ -268,6 +274,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Nodes learned a roster 3.4 s late if its first announcer lost power](bugs/fetch-from-the-first-announcer.md)
 - [The first named market was accepted while old keypers served](bugs/first-market-with-old-keypers.md)
 - [Round 1 was never anchored](bugs/first-round-unanchored.md)
+- [A full disk made a replica's state database spin](bugs/flush-loop-on-a-full-disk.md)
 - [A replaced root key changed traders through a gateway that was behind](bugs/former-root-key.md)
 - [A bid that was refused as ROUND_FULL was stored after a recovery](bugs/full-round-after-a-recovery.md)
 - [Commands could stay throttled behind a slow leader](bugs/gate-stuck-behind-a-slow-leader.md)
@@ -292,15 +299,18 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A leader with a full, hung or slow disk kept leading](bugs/leader-with-slow-storage.md)
 - [Two test tools lost less than a power loss would](bugs/lenient-power-loss-in-tests.md)
 - [The live page called a lost bid stored](bugs/live-page-lost-bid.md)
+- [Five bugs in the live page's receipt check](bugs/live-page-receipt-checks.md)
 - [A live round was served without its anchor](bugs/live-round-without-its-anchor.md)
 - [Waiting checks took every connection of a browser](bugs/long-polls-take-every-connection.md)
+- [One marked distant round made every lookup inconclusive](bugs/lookups-below-a-distant-mark.md)
 - [Inclusion lookups kept a large round from opening](bugs/lookups-evict-a-large-round.md)
+- [A lying peer can make a node serve a lost assignment](bugs/lost-assignment-from-a-lying-peer.md)
 - [One lost block of format 1 cost all earlier rounds](bugs/lost-block-of-format-1.md)
 - [After a recovery of the registry, a wiped keyper sat out the restored epochs](bugs/lost-boards.md)
 - [One lost release of an erased epoch froze the key](bugs/lost-release-stops-erasure.md)
 - [A round without a whole copy could stop all bids](bugs/lost-round-stops-bids.md)
 - [A market whose disk reserve was used up waited for good](bugs/market-without-disk-reserve.md)
-- [A recovery after a simultaneous restart of the registry marks every scheduled round (open)](bugs/marks-after-a-registry-restart.md)
+- [A recovery after a simultaneous restart of the registry marked every scheduled round](bugs/marks-after-a-registry-restart.md)
 - [Metrics and the status waited for a repair or a disk](bugs/metrics-wait-for-a-disk.md)
 - [A change with a misspelt JSON field succeeded](bugs/misspelt-json-field.md)
 - [A stopped market got no advice if its only data was from before two replacements](bugs/no-advice-after-replacements.md)
@@ -383,9 +393,11 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Tests failed because 32 packages ran at once](bugs/tests-starved-by-parallel-packages.md)
 - [Tests that had been loosened](bugs/tests-that-had-been-loosened.md)
 - [Gateways that were replaced at their addresses refused the exchange's token](bugs/token-refused-by-successors.md)
+- [The SDKs reported "too late" for a bid that the exchange had opened](bugs/too-late-from-a-marked-round.md)
 - [Read errors at a start made replicas give up intact logs](bugs/transient-read-errors.md)
 - [Verifiers refused true evidence](bugs/true-evidence-refused.md)
 - [After `declare-lost`, two of five gateways acknowledged bids](bugs/two-copies-after-declare-lost.md)
+- [Two damaged survivors wait for each other, and block the recovery](bugs/two-damaged-survivors.md)
 - [A gateway and a trader could choose a bid's price after the key was out](bugs/two-outcomes-of-a-bid.md)
 - [Two restored registry disks can lose acknowledged commands](bugs/two-restored-registry-disks.md)
 - [A recovery asked for the start of a removed gateway that was running](bugs/unapplied-entries-of-a-removed-gateway.md)
