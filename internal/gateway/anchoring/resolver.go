@@ -166,7 +166,7 @@ func (r *resolver) getFirstRetainedRound() network.Round {
 
 // trackRounds gives retries the rounds that may be undecided.
 func (r *resolver) trackRounds() {
-	r.observeOpenRounds()
+	observed := r.observeOpenRounds()
 	r.retries.addRounds(r.collectors.sweepRounds())
 	status, first, last := r.group.GetStatus(), r.getFirstRetainedRound(), min(r.getTriggeredRound(), r.log.GetProgress().ClosedThrough)
 	if _, lastScheduled := r.follower.GetScheduledRange(); !status.CaughtUp || min(last, lastScheduled) == 0 {
@@ -176,6 +176,10 @@ func (r *resolver) trackRounds() {
 	lowest := last
 	if len(r.tracked) > 0 {
 		lowest = r.tracked[0].First
+	}
+	if len(observed) > 0 {
+		// The proposer of the first close after an outage may be the only gateway that can vouch for its rounds.
+		lowest = min(lowest, observed[0].First)
 	}
 	if status.IsLeader {
 		lowest -= min(lowest, anchor.MaxRequestRoundCount)
