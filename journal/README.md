@@ -365,6 +365,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A Node trader's queries for the current round overloaded it in an outage](bugs/round-queries-overload-node.md)
 - [One seed of the history test read a round without an applied bid](bugs/round-read-without-an-applied-bid.md)
 - [A restore from very recent copies could change a round that had been served](bugs/round-served-before-the-registry-knew.md)
+- [Rounds stayed undecided after an outage of both groups, and at a network's start](bugs/rounds-that-nobody-decided.md)
 - [A salvage made empty rounds unreadable, although their anchors showed them empty](bugs/salvage-loses-empty-rounds.md)
 - [A salvage lost rounds whose bids existed](bugs/salvage-loses-rounds.md)
 - [A salvage could lose an anchor without a mark](bugs/salvage-misses-late-anchors.md)

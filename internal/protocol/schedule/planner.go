@@ -20,7 +20,8 @@ const (
 	MinQuietPeriod = 250 * time.Millisecond
 
 	// firstRoundDelay lets every node learn the first assignment before its first round is due.
-	firstRoundDelay = time.Second
+	// It exceeds anchor.Abstention, because a new registry node can neither countersign nor deny an earlier round.
+	firstRoundDelay = 1500 * time.Millisecond
 	// extensionLeadTime lets an extension be committed, signed and fetched by busy nodes before it is needed.
 	// It is limited to a quarter of the epoch duration, so that a DKG has time to make the extension unnecessary.
 	extensionLeadTime = 500 * time.Millisecond

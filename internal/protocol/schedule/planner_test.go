@@ -107,15 +107,15 @@ func (d *driver) requireHorizon(minimum, maximum int) func() {
 }
 
 func TestEpochsHaveTheirExactLengthAndKeepTheHorizon(t *testing.T) {
-	for _, test := range []struct{ rounds, ahead, answeringCount int }{{2, 1, 4}, {2, 1, 3}, {10, 1, 3}, {10, 3, 4}} {
+	for _, test := range []struct{ rounds, ahead, answeringCount, firstRound int }{{2, 1, 4, 3603}, {2, 1, 3, 3604}, {10, 1, 3, 3604}, {10, 3, 4, 3603}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			d := newDriver(t, uint64(test.rounds), uint64(test.ahead))
 			d.connectedCount, d.answeringCount = test.answeringCount, test.answeringCount
 			d.run(4*time.Second, nil)
 			d.run(time.Duration(4*test.rounds)*time.Second, d.requireHorizon(test.ahead*test.rounds, (test.ahead+2)*test.rounds))
 			entries := d.listEntries()
-			if first := entries[0].Assignment.FirstRound; first != 3603 {
-				t.Errorf("the first round is %d, expected 3603", first)
+			if first := entries[0].Assignment.FirstRound; int(first) != test.firstRound {
+				t.Errorf("the first round is %d, expected %d", first, test.firstRound)
 			}
 			for index, entry := range entries {
 				if assignment := entry.Assignment; int(assignment.Epoch) != index+1 || int(assignment.LastRound-assignment.FirstRound)+1 != test.rounds {

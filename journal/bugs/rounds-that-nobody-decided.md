@@ -1,0 +1,24 @@
+# Rounds stayed undecided after an outage of both groups, and at a network's start
+
+Two tests failed now and then. Each was repeated on a build that printed the inputs of every inquiry.
+
+## After an outage of both groups
+
+`TestRoundsOfAnOutageAreDecidedAfterwards/both` failed in 4 of 160 runs: every round of the outage stayed undecided.
+
+**Wrong guess.** The leader was thought to propose its first close before it had caught up. A test with syncs of 50 ms, which should have forced that,
+passed 9 times of 9 without a fix. `Status.IsLeader` is set only once the leader has applied an entry of its term.
+
+**Cause.** A follower caught up first and proposed the close. The other gateways, the leader among them, first looked at their logs after applying it,
+so only that follower could vouch for the rounds. But only a leader asked the registry about earlier rounds.
+
+**Fix.** Each gateway asks about every round that it can vouch for. The test then passed 180 runs of 180. No test forces that order.
+
+## At a network's start
+
+`TestFirstRoundsOfANetworkAreDecided` failed in 27 of 120 runs on an otherwise idle machine.
+
+**Cause.** The first round was due 1 s after the first DKG. If that ended within 375 ms of the registry's start, the round fell into the nodes' abstention of 1.375 s.
+A node with an empty disk cannot tell that no earlier process has signed such a round.
+
+**Fix.** The first round is due after 1.5 s, and the test passed 120 runs of 120. Letting a node without records deny on a gateway's word was rejected: a lying gateway could then have an anchored round denied.
