@@ -88,6 +88,8 @@ func findProblem(ctx context.Context, connection *client.Client) error {
 			problem = errors.New(strings.Join(status.GetProblems(), "; "))
 		case report.Role == network.RoleGateway && status.GetLastScheduledRound() <= status.GetTriggeredRound():
 			problem = errors.New("no future round is scheduled")
+		case status.GetTriggeredRound()+1 < status.GetFirstScheduledRound():
+			problem = errors.New("the next round precedes the schedule")
 		}
 		if problem != nil {
 			return fmt.Errorf("%s: %w", report.Member.Name, problem)
