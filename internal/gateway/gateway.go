@@ -17,12 +17,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/backfill"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/drandapi"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
@@ -47,7 +47,7 @@ type gateway struct {
 	releaser  *releasedriver.Releaser
 	group     *replication.Group
 	witness   *witness.Client
-	store     *bidstore.Store
+	store     *segment.Store
 	log       *bidlog.Log
 	trees     *bidtree.Cache
 	admitter  *admission.Admitter
@@ -148,7 +148,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 
 func (g *gateway) openLog() (err error) {
 	nodeRuntime, machine := g.runtime, bidlog.NewMachine(g.store)
-	history := backfill.New(backfill.Config{
+	history := repair.New(repair.Config{
 		Self: nodeRuntime.Self, Genesis: nodeRuntime.Chain.Genesis, Store: g.store,
 		Mesh: nodeRuntime.Mesh, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})

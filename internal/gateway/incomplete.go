@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/backfill"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -25,12 +25,12 @@ import (
 // rebuilder implements replicaadmin.Rebuilder.
 type rebuilder struct {
 	*gateway
-	history *backfill.Service
+	history *repair.Repairer
 	// survivor reads the same state as log, but also while the replica is not caught up.
 	survivor *bidlog.Log
 }
 
-func (g *gateway) registerRecovery(history *backfill.Service, survivor *bidlog.Log) {
+func (g *gateway) registerRecovery(history *repair.Repairer, survivor *bidlog.Log) {
 	g.witness = witness.NewClient(g.runtime, g.follower, g.group, witness.Log{
 		GetClosedRound:   func() network.Round { return g.log.GetProgress().ClosedThrough },
 		ListRoundsAtRisk: g.log.ListRoundsAtRisk,

@@ -6,8 +6,8 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/livepage"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -62,7 +62,7 @@ func (h publicHistory) WaitInclusion(ctx context.Context, round network.Round, b
 // FindBid is LookupBid for a viewer, who shows a receipt instead of the trader's signature.
 func (h publicHistory) FindBid(ctx context.Context, receipt *proof.Receipt) (isStored, mayBeIncomplete bool, err error) {
 	err = h.witness.Confirm(ctx, func() (bool, error) {
-		lookup, err := h.log.LookupName(ctx, bidstore.BidName{Trader: receipt.Trader, ID: receipt.BidID, PreferredRound: receipt.Round})
+		lookup, err := h.log.LookupName(ctx, segment.BidName{Trader: receipt.Trader, ID: receipt.BidID, PreferredRound: receipt.Round})
 		isStored = lookup.Found && lookup.Record.Hash == receipt.BidHash
 		return true, err
 	})

@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/backfill"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -15,7 +15,7 @@ import (
 
 // repairedHistory is what a recovery must write to the log about the history.
 type repairedHistory struct {
-	lost bidstore.Rounds
+	lost segment.Rounds
 	// attestations holds commands that repeat those of lost and salvaged rounds from the other survivors' last log entries.
 	attestations [][]byte
 	// unverifiedProofs holds the rounds whose proofs may get other signers.
@@ -28,7 +28,7 @@ func (g rebuilder) repairHistory(ctx context.Context, request *tuvalov1.RecoverG
 	if request.GetDiscardLostRounds() {
 		findLost = g.history.FindLostOrUnreadable
 	}
-	if repaired.lost, err = findLost(ctx, request.GetIgnoreUnreachable()); backfill.IsSourceUnreachable(err) {
+	if repaired.lost, err = findLost(ctx, request.GetIgnoreUnreachable()); repair.IsSourceUnreachable(err) {
 		return repaired, fmt.Errorf("%w; start them, or pass --ignore-unreachable", err)
 	} else if err != nil {
 		return repaired, err

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -19,7 +19,7 @@ const settlementInterval = time.Second
 
 // openStore must precede openLog, so that the store is closed after the replica that syncs it.
 func (g *gateway) openStore() (err error) {
-	if g.store, err = bidstore.Open(g.runtime.Data, g.runtime.Log); err != nil {
+	if g.store, err = segment.Open(g.runtime.Data, g.runtime.Log); err != nil {
 		return err
 	}
 	g.runtime.OnClose(g.store.Close)
@@ -37,7 +37,7 @@ func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
 	if directory.Role != network.RoleGateway {
 		return nil, nil
 	}
-	var view bidstore.View
+	var view segment.View
 	err := replication.ViewStopped(directory, func(state pebble.Reader) (err error) {
 		view, err = bidlog.ReadView(state)
 		return err
@@ -46,7 +46,7 @@ func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
 	if err != nil && !datadir.IsLost(err) && !pebble.IsCorruptionError(err) {
 		return nil, err
 	}
-	return bidstore.Verify(directory, view)
+	return segment.Verify(directory, view)
 }
 
 // startLeaderTask makes the leader call runPass every settlementInterval, and again at once while it has more work.

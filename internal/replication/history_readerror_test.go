@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -18,15 +18,15 @@ import (
 type readErrors struct {
 	*historyTest
 	// disks has the models of each running node: one for the archive, and one for each round that was open at its start.
-	disks  map[int]map[bidstore.SegmentID]*faultfs.PageCacheFS
+	disks  map[int]map[segment.ID]*faultfs.PageCacheFS
 	endsAt time.Time
 }
 
 func (r *readErrors) wrapDisk(index int, disk vfs.FS) vfs.FS {
-	r.disks[index] = map[bidstore.SegmentID]*faultfs.PageCacheFS{}
-	ids := []bidstore.SegmentID{bidstore.GetArchiveID(1)}
+	r.disks[index] = map[segment.ID]*faultfs.PageCacheFS{}
+	ids := []segment.ID{segment.GetArchiveID(1)}
 	for offset := range network.Round(3) {
-		ids = append(ids, bidstore.GetBidsID(r.closedThrough+1+offset))
+		ids = append(ids, segment.GetBidsID(r.closedThrough+1+offset))
 	}
 	for _, id := range ids {
 		r.disks[index][id] = faultfs.NewPageCacheFS(disk, id.String())
@@ -88,7 +88,7 @@ func TestHistoryUnderTransientReadErrors(t *testing.T) {
 	for seed := range *historySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runHistoryTest(t, seed, func(h *historyTest) {
-				r := &readErrors{historyTest: h, disks: map[int]map[bidstore.SegmentID]*faultfs.PageCacheFS{}}
+				r := &readErrors{historyTest: h, disks: map[int]map[segment.ID]*faultfs.PageCacheFS{}}
 				h.SetDiskWrapper(r.wrapDisk)
 				h.runSteps(100, r.injectFault)
 				r.endErrors()

@@ -22,11 +22,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/backfill"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
@@ -43,7 +43,7 @@ var historySeedCount = flag.Uint64("history-seed-count", 2, "number of seeds of 
 
 type gateway struct {
 	group     *replication.Group
-	store     *bidstore.Store
+	store     *segment.Store
 	log       *bidlog.Log
 	startedAt time.Time
 	// maxAppliedIndex is the highest that checkRead has seen. A repair can lower the current one.
@@ -136,10 +136,10 @@ func runHistoryTest(t *testing.T, seed uint64, run func(*historyTest)) {
 }
 
 func (h *historyTest) setUpGateway(index int, config *replication.Config) replication.Services {
-	store, err := bidstore.Open(config.Directory, config.Log)
+	store, err := segment.Open(config.Directory, config.Log)
 	require.NoError(h, err)
 	machine := bidlog.NewMachine(store)
-	service := backfill.New(backfill.Config{
+	service := repair.New(repair.Config{
 		Self: config.Self, Genesis: h.sealing.Chain.Genesis, Store: store, Mesh: config.Mesh, Log: config.Log, Metrics: config.Metrics,
 	})
 	config.Machine, config.History, config.MaxFormat = machine, checkedHistory{service, h, index}, bidlog.SegmentFormat
@@ -171,11 +171,11 @@ func (h *historyTest) reportViolation(check, format string, values ...any) {
 	}
 }
 
-func getSegmentPath(id bidstore.SegmentID) string { return "/data/" + id.String() }
+func getSegmentPath(id segment.ID) string { return "/data/" + id.String() }
 
 // findBid returns the offset of a bid in its round's file, or -1.
 func findBid(disk vfs.FS, sealed *bid.Sealed) int {
-	return findInFile(disk, getSegmentPath(bidstore.GetBidsID(sealed.Round)), sealed)
+	return findInFile(disk, getSegmentPath(segment.GetBidsID(sealed.Round)), sealed)
 }
 
 // hasBid also searches the files that were replaced because of a read error.
@@ -211,7 +211,7 @@ func (h *historyTest) readSyncedDisks() (isHeld func(index int, acknowledged *ac
 
 // checkedHistory checks the disks whenever a gateway is about to accept a snapshot.
 type checkedHistory struct {
-	*backfill.Service
+	*repair.Repairer
 	test  *historyTest
 	index int
 }
@@ -223,7 +223,7 @@ func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader
 	wipeCounts, startedAt := slices.Clone(h.wipeCounts), time.Now()
 	h.mutex.Unlock()
 	view, err := bidlog.ReadView(state)
-	if err := errors.Join(err, c.Service.PrepareSnapshot(ctx, state, voters)); err != nil {
+	if err := errors.Join(err, c.Repairer.PrepareSnapshot(ctx, state, voters)); err != nil {
 		return err
 	}
 	h.mutex.Lock()
@@ -398,7 +398,7 @@ func (h *historyTest) damageBid(index int, acknowledged *acknowledgedBid) {
 		return
 	}
 	acknowledged.damagedAt, h.mayLackHistory[index] = index, true
-	file, err := h.GetDisk(index).OpenReadWrite(getSegmentPath(bidstore.GetBidsID(acknowledged.Round)),
+	file, err := h.GetDisk(index).OpenReadWrite(getSegmentPath(segment.GetBidsID(acknowledged.Round)),
 		vfs.WriteCategoryUnspecified)
 	require.NoError(h, err)
 	_, err = file.WriteAt([]byte{acknowledged.Bytes()[0] ^ 1}, int64(offset))
@@ -452,9 +452,9 @@ func (h *historyTest) stallBackfill() {
 	// The backfill of old rounds stalls, as if they were large.
 	oldThrough := h.closedThrough / 2
 	h.HoldMessages(func(_, _ int, kind transport.Kind, request []byte) bool {
-		var id bidstore.SegmentID
+		var id segment.ID
 		_, err := binary.Decode(request, binary.BigEndian, &id)
-		return kind == transport.KindFetchHistory && err == nil && id.Kind == bidstore.KindBids && id.Round <= oldThrough
+		return kind == transport.KindFetchHistory && err == nil && id.Kind == segment.KindBids && id.Round <= oldThrough
 	})
 }
 

@@ -36,5 +36,5 @@ But the set is a function of the bids, so it needs no agreement. `TestSalvagedRo
 
 ## Tests
 
-In `internal/gateway/backfill`: `TestSalvageMeasuresEachRoundOfGapsWithoutASettlementBetweenThem`, `TestSalvageMeasuresARoundFromEveryCopy`,
+In `internal/gateway/repair`: `TestSalvageMeasuresEachRoundOfGapsWithoutASettlementBetweenThem`, `TestSalvageMeasuresARoundFromEveryCopy`,
 `TestSalvageTakesNoCutFileForAWholeRound` and `TestSalvageIsUndoneWhenAGatewayReturnsWithTheRecords`.

@@ -30,4 +30,4 @@ Waiting would stop a rebuilt group for good if the error is permanent, because a
 
 ## Tests
 
-`internal/gateway/backfill/readerror_test.go`, `TestAppendDuringAReadErrorErasesNoBid` and the seeded `TestHistoryUnderTransientReadErrors`.
+`internal/gateway/repair/readerror_test.go`, `TestAppendDuringAReadErrorErasesNoBid` and the seeded `TestHistoryUnderTransientReadErrors`.

@@ -25,7 +25,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -198,7 +198,7 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	}
 	for i := range outcomes {
 		if outcomes[i].Verdict == bidlog.VerdictUnreadable {
-			return nil, fmt.Errorf("%w: no gateway can read the record that the bid with ID %s may have", bidstore.ErrIncomplete, outcomes[i].Sealed.ID)
+			return nil, fmt.Errorf("%w: no gateway can read the record that the bid with ID %s may have", segment.ErrIncomplete, outcomes[i].Sealed.ID)
 		}
 	}
 	return outcomes, nil

@@ -15,7 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -117,7 +117,7 @@ func TestUnreadableRecordHoldsUpNoOtherBid(t *testing.T) {
 	admitter, replica, _ := newAdmitter(t, cluster)
 	replica.CatchUp()
 	require.NoError(t, replica.History.Sync())
-	require.NoError(t, faultfs.FlipBit(replica.Directory.FS, replica.Directory.Join(bidstore.GetBidsID(50).String()), 100))
+	require.NoError(t, faultfs.FlipBit(replica.Directory.FS, replica.Directory.Join(segment.GetBidsID(50).String()), 100))
 
 	resent, other := newOutcomes(bids[0].Sealed, 1), newOutcomes(bids[1].Sealed, 1)
 	admitter.queue.addGroups(map[flowKey][]*Outcome{{}: resent, {trader: network.Identity{1}}: other}, time.Now())
@@ -125,11 +125,11 @@ func TestUnreadableRecordHoldsUpNoOtherBid(t *testing.T) {
 	require.Equal(t, stored, other[0].Verdict)
 
 	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids[0], bids[2]))
-	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	require.ErrorIs(t, err, segment.ErrIncomplete)
 	require.NotErrorIs(t, err, ErrNothingStored)
 	requireVerdicts(t, admitter, getBytes(bids[2]), stored)
 	_, err = replica.LookupBid(t.Context(), bids[0].Sealed.Trader, bids[0].Sealed.ID)
-	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	require.ErrorIs(t, err, segment.ErrIncomplete)
 }
 
 func TestBidsAreAdmittedBesideARoundThatNoGatewayHolds(t *testing.T) {
@@ -141,15 +141,15 @@ func TestBidsAreAdmittedBesideARoundThatNoGatewayHolds(t *testing.T) {
 	replica.InstallSnapshot(cluster.Leader)
 	added := getBytes(cluster.SealMany(cluster.NewSealer(50).Encapsulate(trader), 1)...)
 	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, added)
-	require.ErrorIs(t, err, bidstore.ErrIncomplete, "another gateway may have the round")
+	require.ErrorIs(t, err, segment.ErrIncomplete, "another gateway may have the round")
 
 	require.NoError(t, replica.History.IndexLostRounds(t.Context(), replica.History.GetMissing().Bids, nil))
 	requireVerdicts(t, admitter, added, stored)
 	_, err = admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(lost))
-	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	require.ErrorIs(t, err, segment.ErrIncomplete)
 	require.NotErrorIs(t, err, ErrNothingStored)
 	_, err = replica.LookupBid(t.Context(), lost.Sealed.Trader, lost.Sealed.ID)
-	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	require.ErrorIs(t, err, segment.ErrIncomplete)
 }
 
 func TestBothBidsOfAnIDKeepTheirReceiptsAfterALostRoundIsRestored(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -33,8 +33,8 @@ func EncodeAnchors(anchors []proof.Anchor) ([]byte, error) {
 	command := []byte{commandAnchor}
 	for i := range anchors {
 		encoded := proof.EncodeAnchor(&anchors[i])
-		if len(encoded) > bidstore.MaxArchiveDataSize {
-			return nil, fmt.Errorf("anchor of round %d has %d bytes, limit %d", anchors[i].Round, len(encoded), bidstore.MaxArchiveDataSize)
+		if len(encoded) > segment.MaxArchiveDataSize {
+			return nil, fmt.Errorf("anchor of round %d has %d bytes, limit %d", anchors[i].Round, len(encoded), segment.MaxArchiveDataSize)
 		}
 		command = append(binary.BigEndian.AppendUint16(command, uint16(len(encoded))), encoded...)
 	}
@@ -44,7 +44,7 @@ func EncodeAnchors(anchors []proof.Anchor) ([]byte, error) {
 func (m *Machine) applyAnchors(batch *pebble.Batch, body []byte) ([]byte, error) {
 	m.attested = true
 	for round, encoded := range iterateAnchors(body) {
-		if err := m.appendArchive(batch, round, bidstore.RecordAnchor, encoded); err != nil {
+		if err := m.appendArchive(batch, round, segment.RecordAnchor, encoded); err != nil {
 			return nil, err
 		}
 	}
@@ -56,7 +56,7 @@ func iterateAnchors(body []byte) iter.Seq2[network.Round, []byte] {
 	return func(yield func(network.Round, []byte) bool) {
 		for rest := body; len(rest) >= 2; {
 			size := int(binary.BigEndian.Uint16(rest))
-			if size > min(len(rest)-2, bidstore.MaxArchiveDataSize) {
+			if size > min(len(rest)-2, segment.MaxArchiveDataSize) {
 				return
 			}
 			if anchor, err := proof.ParseAnchor(rest[2:][:size]); err == nil && !yield(anchor.Round, rest[2:][:size]) {
@@ -81,8 +81,8 @@ func (l *Log) ReadAnchors(first network.Round, count int) ([]*proof.Anchor, erro
 // readAnchors is ReadAnchors, but waits for the repair of a damaged segment only until ctx ends.
 func (l *Log) readAnchors(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
 	anchors := make([]*proof.Anchor, count)
-	return anchors, l.readHistory(skipState, func(store *bidstore.Store, _ uint64) error {
-		rounds, err := store.ReadArchive(ctx, first, count, bidstore.RecordAnchor)
+	return anchors, l.readHistory(skipState, func(store *segment.Store, _ uint64) error {
+		rounds, err := store.ReadArchive(ctx, first, count, segment.RecordAnchor)
 		for i := 0; i < len(rounds) && err == nil; i++ {
 			if len(rounds[i]) > 0 {
 				anchors[i], err = proof.ParseAnchor(rounds[i][0])

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -48,11 +48,11 @@ func SelectAttestations(commands [][]byte, rounds roundset.Set) (selected [][]by
 }
 
 // ListArchiveRecords returns the records of attestations, anchors and denials that commands would append for rounds, in order.
-func ListArchiveRecords(commands [][]byte, rounds roundset.Set) (records []bidstore.LoggedRecord) {
+func ListArchiveRecords(commands [][]byte, rounds roundset.Set) (records []segment.LoggedRecord) {
 	for _, command := range commands {
 		if len(command) > 0 && command[0] == commandAnchor {
 			for round, encoded := range iterateAnchors(command[1:]) {
-				records = append(records, bidstore.LoggedRecord{Round: round, Type: bidstore.RecordAnchor, Data: encoded})
+				records = append(records, segment.LoggedRecord{Round: round, Type: segment.RecordAnchor, Data: encoded})
 			}
 		} else if len(command) > 0 && command[0] == commandDeny {
 			records = append(records, listDenialRecords(command[1:])...)
@@ -60,14 +60,14 @@ func ListArchiveRecords(commands [][]byte, rounds roundset.Set) (records []bidst
 			items := decodeItems[RoundAttestation](command[1:])
 			for index, item := range items {
 				if index == 0 || item.Round != items[index-1].Round {
-					records = append(records, bidstore.LoggedRecord{Round: item.Round, Type: bidstore.RecordAttestations})
+					records = append(records, segment.LoggedRecord{Round: item.Round, Type: segment.RecordAttestations})
 				}
 				last := &records[len(records)-1]
 				last.Data = appendAttestation(last.Data, &item.Attestation)
 			}
 		}
 	}
-	return slices.DeleteFunc(records, func(record bidstore.LoggedRecord) bool { return !rounds.Contains(record.Round) })
+	return slices.DeleteFunc(records, func(record segment.LoggedRecord) bool { return !rounds.Contains(record.Round) })
 }
 
 // AdvanceCursors raises the stored cursors of keypers.
@@ -185,8 +185,8 @@ func (l *Log) ReadAttestations(first network.Round, count int) ([][]network.Atte
 			rounds[decodeRound(key[1:])-first] = decodeAttestations(value)
 			return true, nil
 		})
-	}, func(store *bidstore.Store, _ uint64) error {
-		archived, err := store.ReadArchive(context.Background(), first, count, bidstore.RecordAttestations)
+	}, func(store *segment.Store, _ uint64) error {
+		archived, err := store.ReadArchive(context.Background(), first, count, segment.RecordAttestations)
 		for i, records := range archived {
 			if len(rounds[i]) == 0 && len(records) > 0 {
 				rounds[i] = decodeAttestations(joinAttestationRecords(records))
@@ -239,8 +239,8 @@ func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err e
 }
 
 func (m *Machine) archiveAttestations(batch *pebble.Batch, round network.Round, encoded []byte) error {
-	for data := range slices.Chunk(encoded, bidstore.MaxArchiveDataSize/attestationSize*attestationSize) {
-		if err := m.appendArchive(batch, round, bidstore.RecordAttestations, data); err != nil {
+	for data := range slices.Chunk(encoded, segment.MaxArchiveDataSize/attestationSize*attestationSize) {
+		if err := m.appendArchive(batch, round, segment.RecordAttestations, data); err != nil {
 			return err
 		}
 	}

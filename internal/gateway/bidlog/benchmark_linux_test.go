@@ -28,8 +28,8 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport/transporttest"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -53,13 +53,13 @@ const (
 // soleReplica is a real Raft group of one gateway on the real disk.
 type soleReplica struct {
 	*bidlog.Log
-	store    *bidstore.Store
+	store    *segment.Store
 	trees    *bidtree.Cache
 	openTime time.Duration
 	path     string
 }
 
-type syncedHistory struct{ *bidstore.Store }
+type syncedHistory struct{ *segment.Store }
 
 func (syncedHistory) IsHeldByMajority([]network.Identity) bool { return true }
 func (syncedHistory) DistrustRecentRecords() error             { return nil }
@@ -74,7 +74,7 @@ func startSoleReplica(b *testing.B) *soleReplica {
 	start := time.Now()
 	directory, err := datadir.Open(vfs.Default, cmp.Or(*benchmarkDirectory, b.TempDir()), network.Hash{}, network.RoleGateway, self)
 	require.NoError(b, err)
-	store, err := bidstore.Open(directory, logger)
+	store, err := segment.Open(directory, logger)
 	require.NoError(b, err)
 	machine := bidlog.NewMachine(store)
 	group, err := replication.Open(replication.Config{

@@ -17,8 +17,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -295,7 +295,7 @@ func FuzzApply(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, isActivated bool, kind byte, body []byte) {
-		store, err := bidstore.Open(datadirtest.Open(t, vfs.NewMem()), slog.Default())
+		store, err := segment.Open(datadirtest.Open(t, vfs.NewMem()), slog.Default())
 		require.NoError(t, err)
 		machine, batch := bidlog.NewMachine(store), cluster.Leader.Store.NewIndexedBatch()
 		defer batch.Close()

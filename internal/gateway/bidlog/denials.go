@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -47,15 +47,15 @@ func (m *Machine) applyDenials(batch *pebble.Batch, body []byte) ([]byte, error)
 }
 
 // listDenialRecords returns the archive records of the body of a commandDeny, without any that is too large.
-func listDenialRecords(body []byte) (records []bidstore.LoggedRecord) {
+func listDenialRecords(body []byte) (records []segment.LoggedRecord) {
 	for _, item := range decodeItems[roundDenial](body) {
 		if len(records) == 0 || records[len(records)-1].Round != item.Round {
-			records = append(records, bidstore.LoggedRecord{Round: item.Round, Type: bidstore.RecordDenials})
+			records = append(records, segment.LoggedRecord{Round: item.Round, Type: segment.RecordDenials})
 		}
 		last := &records[len(records)-1]
 		last.Data = append(binary.BigEndian.AppendUint16(last.Data, item.Vote.Index), item.Vote.Signature[:]...)
 	}
-	return slices.DeleteFunc(records, func(record bidstore.LoggedRecord) bool { return len(record.Data) > bidstore.MaxArchiveDataSize })
+	return slices.DeleteFunc(records, func(record segment.LoggedRecord) bool { return len(record.Data) > segment.MaxArchiveDataSize })
 }
 
 // ReadDecisions returns the stored decisions of count rounds from first on. It waits for the repair of a damaged segment until ctx ends.
@@ -68,8 +68,8 @@ func (l *Log) ReadDecisions(ctx context.Context, first network.Round, count int)
 	if err != nil || !slices.Contains(anchors, nil) {
 		return decisions, err
 	}
-	return decisions, l.readHistory(skipState, func(store *bidstore.Store, _ uint64) error {
-		rounds, err := store.ReadArchive(ctx, first, count, bidstore.RecordDenials)
+	return decisions, l.readHistory(skipState, func(store *segment.Store, _ uint64) error {
+		rounds, err := store.ReadArchive(ctx, first, count, segment.RecordDenials)
 		for index, records := range rounds {
 			if anchors[index] == nil && len(records) > 0 {
 				decisions[index].Denials = decodeItems[network.Vote](records[0])

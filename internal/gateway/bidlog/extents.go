@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -18,20 +18,20 @@ var (
 
 const extentSize = 3*8 + hashSize
 
-var extentPrefixes = map[bidstore.Kind]byte{bidstore.KindBids: prefixBidsExtent, bidstore.KindArchive: prefixArchiveExtent}
+var extentPrefixes = map[segment.Kind]byte{segment.KindBids: prefixBidsExtent, segment.KindArchive: prefixArchiveExtent}
 
 // isStorable reports whether round can have a segment. Only a malformed command names another.
 func isStorable(round network.Round) bool { return round > 0 && round < 1<<56 }
 
 // ReadView returns what state says about the history. state need not be the live one.
-func ReadView(state pebble.Reader) (view bidstore.View, err error) {
+func ReadView(state pebble.Reader) (view segment.View, err error) {
 	progress, err := readProgress(state)
 	if err != nil {
 		return view, err
 	}
-	view = bidstore.View{
+	view = segment.View{
 		OpenedThrough: progress.OpenedThrough, SettledThrough: progress.SettledThrough, ExpiredThrough: progress.ExpiredThrough,
-		Extents: map[bidstore.SegmentID]bidstore.Extent{},
+		Extents: map[segment.ID]segment.Extent{},
 	}
 	if view.Discarded, err = readRoundSet(state, prefixDiscarded); err != nil {
 		return view, err
@@ -48,7 +48,7 @@ func ReadView(state pebble.Reader) (view bidstore.View, err error) {
 			if len(value) != extentSize {
 				return false, fmt.Errorf("extent has %d bytes, expected %d", len(value), extentSize)
 			}
-			view.Extents[bidstore.SegmentID{Kind: kind, Round: decodeRound(key[1:])}] = bidstore.Extent{
+			view.Extents[segment.ID{Kind: kind, Round: decodeRound(key[1:])}] = segment.Extent{
 				Count: binary.BigEndian.Uint64(value), Size: binary.BigEndian.Uint64(value[8:]),
 				Sequence: binary.BigEndian.Uint64(value[16:]), RunningHash: network.Hash(value[24:]),
 			}
@@ -59,7 +59,7 @@ func ReadView(state pebble.Reader) (view bidstore.View, err error) {
 }
 
 // saveExtent copies the extent of a segment from the store to the state, after appends.
-func (m *Machine) saveExtent(batch *pebble.Batch, id bidstore.SegmentID) error {
+func (m *Machine) saveExtent(batch *pebble.Batch, id segment.ID) error {
 	extent := m.store.GetExtent(id)
 	value := appendUint64(appendUint64(appendUint64(make([]byte, 0, extentSize), extent.Count), extent.Size), extent.Sequence)
 	return batch.Set(makeRoundKey(extentPrefixes[id.Kind], id.Round), append(value, extent.RunningHash[:]...), nil)
@@ -75,12 +75,12 @@ func (m *Machine) startFork(batch *pebble.Batch, generation uint64, lastRound ne
 }
 
 // appendArchive cannot tell whether the archive already holds data, so readers must skip repetitions.
-func (m *Machine) appendArchive(batch *pebble.Batch, round network.Round, recordType bidstore.RecordType, data []byte) error {
+func (m *Machine) appendArchive(batch *pebble.Batch, round network.Round, recordType segment.RecordType, data []byte) error {
 	if m.progress.Format == LegacyFormat || !isStorable(round) {
 		return nil
 	}
 	if err := m.store.AppendArchive(round, recordType, data); err != nil {
 		return err
 	}
-	return m.saveExtent(batch, bidstore.GetArchiveID(round))
+	return m.saveExtent(batch, segment.GetArchiveID(round))
 }

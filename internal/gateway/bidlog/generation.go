@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -32,7 +32,7 @@ type Loss struct {
 	RevokedTraders     []network.Identity
 	RevokedCredentials []credential.ID
 	// Segments holds those that no gateway has.
-	Segments bidstore.Rounds
+	Segments segment.Rounds
 }
 
 type lossHeader struct {
@@ -94,7 +94,7 @@ func (m *Machine) applyMarkIncomplete(batch *pebble.Batch, body []byte) ([]byte,
 	return nil, m.applyLoss(batch, loss, uncertain.Last)
 }
 
-// applyLoss needs lastRound only for a loss of format 2; see bidstore.Store.StartFork.
+// applyLoss needs lastRound only for a loss of format 2; see segment.Store.StartFork.
 func (m *Machine) applyLoss(batch *pebble.Batch, loss Loss, lastRound network.Round) error {
 	err := errors.Join(m.applyRecoveryMark(batch, loss.Mark), m.startFork(batch, loss.Generation, lastRound))
 	for _, trader := range loss.RevokedTraders {

@@ -29,7 +29,7 @@ func TestDistrustedRecordsAreVerifiedAfterASnapshotOfTheSameGeneration(t *testin
 	kept := current.Seal(encapsulation, bid.NewID(), []byte("b"))
 	old.Submit(current.SealMany(encapsulation, 5)...)
 	current.Submit(current.SealMany(encapsulation, 1)[0], kept)
-	require.NoError(t, old.Leader.History.DistrustRecentRecords())
+	require.NoError(t, old.Leader.History.InvalidateUnfinalizedSegments())
 	old.Leader.Restart()
 
 	returned := current.AddReplica()

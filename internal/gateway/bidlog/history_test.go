@@ -14,8 +14,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -164,7 +164,7 @@ func TestPowerLossAtEveryWriteLosesNothing(t *testing.T) {
 			require.True(t, replica.History.GetMissing().IsEmpty(), "lost_segment: %v", replica.History.GetMissing())
 			view, err := bidlog.ReadView(replica.Store)
 			require.NoError(t, err)
-			damage, err := bidstore.Verify(replica.Directory, view)
+			damage, err := segment.Verify(replica.Directory, view)
 			require.NoError(t, err)
 			require.Empty(t, damage, "lost_segment")
 			replica.CatchUp()
@@ -189,7 +189,7 @@ func TestDamagedIDIndexIsRebuiltToMatchTheModel(t *testing.T) {
 	for id, owner := range m.owners {
 		_, err = m.Leader.LookupBid(t.Context(), owner.Sealed.Trader, id)
 	}
-	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	require.ErrorIs(t, err, segment.ErrIncomplete)
 	m.Leader.Restart()
 	m.Leader.Backfill()
 	m.checkReplica(m.Leader, false)
@@ -300,7 +300,7 @@ func TestFirstAnchorIsKeptForGood(t *testing.T) {
 	wiped := cluster.AddReplica()
 	wiped.InstallSnapshot(cluster.Leader)
 	_, err := wiped.ReadAnchors(4, 2)
-	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	require.ErrorIs(t, err, segment.ErrIncomplete)
 	wiped.Backfill(cluster.Leader)
 	anchors, err := wiped.ReadAnchors(4, 2)
 	require.NoError(t, err)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 )
 
@@ -55,7 +55,7 @@ func addRoundSet(batch *pebble.Batch, prefix byte, rounds roundset.Set) (err err
 	return err
 }
 
-func listLossItems(lost bidstore.Rounds) (items []lossItem) {
+func listLossItems(lost segment.Rounds) (items []lossItem) {
 	for _, span := range lost.Bids {
 		items = append(items, lossItem{false, span})
 	}
@@ -66,7 +66,7 @@ func listLossItems(lost bidstore.Rounds) (items []lossItem) {
 }
 
 // DiscardRounds makes the segments of lost, which no gateway of a working group holds, read as empty and incomplete.
-func (l *Log) DiscardRounds(ctx context.Context, lost bidstore.Rounds) error {
+func (l *Log) DiscardRounds(ctx context.Context, lost segment.Rounds) error {
 	return proposeItems(ctx, l, commandDiscard, listLossItems(lost)...)
 }
 
@@ -88,7 +88,7 @@ func (m *Machine) addMarks(batch *pebble.Batch, rounds roundset.Set) error {
 	return addRoundSet(batch, prefixIncomplete, rounds)
 }
 
-func collectLossItems(items []lossItem) (lost bidstore.Rounds) {
+func collectLossItems(items []lossItem) (lost segment.Rounds) {
 	for _, item := range items {
 		if rounds := roundset.New(item.Rounds.First, item.Rounds.Last); item.IsArchive {
 			lost.Archive = lost.Archive.Union(rounds)
@@ -99,16 +99,16 @@ func collectLossItems(items []lossItem) (lost bidstore.Rounds) {
 	return lost
 }
 
-func (m *Machine) recordLoss(batch *pebble.Batch, uncertain roundset.Set, lost bidstore.Rounds) error {
+func (m *Machine) recordLoss(batch *pebble.Batch, uncertain roundset.Set, lost segment.Rounds) error {
 	discarded, err := m.discardSegments(batch, lost)
 	return errors.Join(err, m.addMarks(batch, uncertain.Union(lost.Bids).Union(discarded)))
 }
 
 // discardSegments returns the settled rounds that read as empty from now on.
-func (m *Machine) discardSegments(batch *pebble.Batch, lost bidstore.Rounds) (roundset.Set, error) {
+func (m *Machine) discardSegments(batch *pebble.Batch, lost segment.Rounds) (roundset.Set, error) {
 	dropped, settled, err := m.store.Discard(lost)
 	for _, id := range dropped {
-		if id.Kind == bidstore.KindBids {
+		if id.Kind == segment.KindBids {
 			delete(m.openRounds, id.Round)
 		}
 		err = errors.Join(err, batch.Delete(makeRoundKey(extentPrefixes[id.Kind], id.Round), nil))

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -24,7 +24,7 @@ const commandInsertAttestations byte = 50
 
 const (
 	insertionHeaderSize = 8
-	maxInsertedSize     = (bidstore.MaxArchiveDataSize - insertionHeaderSize) / attestationSize * attestationSize
+	maxInsertedSize     = (segment.MaxArchiveDataSize - insertionHeaderSize) / attestationSize * attestationSize
 )
 
 type insertionHeader struct {
@@ -47,7 +47,7 @@ func (l *Log) PlanProofRestoration(
 ) (plan ProofRestoration, failure error) {
 	attestations := map[network.Round][]byte{}
 	for _, record := range ListArchiveRecords(commands, rounds) {
-		if record.Type == bidstore.RecordAttestations {
+		if record.Type == segment.RecordAttestations {
 			attestations[record.Round] = append(attestations[record.Round], record.Data...)
 		}
 	}
@@ -68,12 +68,12 @@ func (l *Log) PlanProofRestoration(
 func (l *Log) planInsertion(
 	ctx context.Context, round network.Round, logged []byte, fetchThreshold func(network.Round) (int, error),
 ) (command []byte, isVerified bool, _ error) {
-	archived, err := l.machine.store.ReadArchive(ctx, round, 1, bidstore.RecordAttestations)
+	archived, err := l.machine.store.ReadArchive(ctx, round, 1, segment.RecordAttestations)
 	if err != nil {
 		return nil, false, err
 	}
 	records := archived[0]
-	gapIndexes, err := l.machine.store.ListGapIndexes(ctx, round, bidstore.RecordAttestations)
+	gapIndexes, err := l.machine.store.ListGapIndexes(ctx, round, segment.RecordAttestations)
 	if err != nil || len(gapIndexes) == 0 || containsAttestations(slices.Concat(records...), logged) {
 		return nil, err == nil, err
 	}
@@ -104,12 +104,12 @@ func containsAttestations(records, encoded []byte) bool {
 func (m *Machine) applyInsertion(batch *pebble.Batch, body []byte) ([]byte, error) {
 	rounds, record := cutItems[network.Round](body, 1)
 	// The migration would append a round's earlier attestations behind the insertion.
-	if !isInsertion(record) || len(record) > bidstore.MaxArchiveDataSize || m.progress.hasLegacyAttestations() {
+	if !isInsertion(record) || len(record) > segment.MaxArchiveDataSize || m.progress.hasLegacyAttestations() {
 		return nil, nil
 	}
 	m.attested = true
 	m.attestationChanges.markAllChanged()
-	return nil, m.appendArchive(batch, rounds[0], bidstore.RecordAttestations, record)
+	return nil, m.appendArchive(batch, rounds[0], segment.RecordAttestations, record)
 }
 
 func isInsertion(record []byte) bool { return len(record)%attestationSize == insertionHeaderSize }

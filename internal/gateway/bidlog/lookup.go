@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -19,20 +19,20 @@ import (
 const lookupRetryInterval = 20 * time.Millisecond
 
 // PeerLookup returns the result of FindLocalBids at any other gateway.
-type PeerLookup func(ctx context.Context, names []bidstore.BidName, minSequence uint64) (bidstore.Findings, error)
+type PeerLookup func(ctx context.Context, names []segment.BidName, minSequence uint64) (segment.Findings, error)
 
 // SetPeerLookup lets the log answer while its own ID index is incomplete. Call it before the log is used.
 func (l *Log) SetPeerLookup(lookup PeerLookup) { l.peerLookup = lookup }
 
 // FindLocalBids looks names up in this replica's segments, once they have reached minSequence.
-func (l *Log) FindLocalBids(ctx context.Context, names []bidstore.BidName, minSequence uint64,
-) (findings bidstore.Findings, err error) {
+func (l *Log) FindLocalBids(ctx context.Context, names []segment.BidName, minSequence uint64,
+) (findings segment.Findings, err error) {
 	if l.machine.store.GetSequence() < minSequence {
 		if err := l.WaitCurrent(ctx); err != nil {
 			return findings, err
 		}
 	}
-	err = l.readHistory(skipState, func(store *bidstore.Store, _ uint64) (err error) {
+	err = l.readHistory(skipState, func(store *segment.Store, _ uint64) (err error) {
 		if findings, err = store.FindBids(ctx, names); err == nil && findings.Sequence < minSequence {
 			return fmt.Errorf("the history ends at sequence %d, expected at least %d", findings.Sequence, minSequence)
 		}
@@ -43,8 +43,8 @@ func (l *Log) FindLocalBids(ctx context.Context, names []bidstore.BidName, minSe
 
 // findBids returns the record of each name. A bid without one was not stored up to
 // findings.Sequence, which includes the close of progress, or has expired in progress.
-func (l *Log) findBids(ctx context.Context, names []bidstore.BidName,
-) (findings bidstore.Findings, progress Progress, err error) {
+func (l *Log) findBids(ctx context.Context, names []segment.BidName,
+) (findings segment.Findings, progress Progress, err error) {
 	findings.Records = make([]Record, len(names))
 	// The state is read first, because the migration deletes a bid from it only after the store has the bid.
 	err = l.readHistory(func(state pebble.Reader, stored *Progress) (_ bool, err error) {
@@ -53,7 +53,7 @@ func (l *Log) findBids(ctx context.Context, names []bidstore.BidName,
 			findings.Records[i], err = readLegacyRecord(state, names[i].Trader, names[i].ID)
 		}
 		return progress.Format == LegacyFormat, err
-	}, func(store *bidstore.Store, sequence uint64) error {
+	}, func(store *segment.Store, sequence uint64) error {
 		found, err := l.findInSegments(ctx, store, names, sequence)
 		for i, record := range found.Records {
 			findings.Records[i] = cmp.Or(record, findings.Records[i])
@@ -65,8 +65,8 @@ func (l *Log) findBids(ctx context.Context, names []bidstore.BidName,
 	return findings, progress, err
 }
 
-func (l *Log) findInSegments(ctx context.Context, store *bidstore.Store, names []bidstore.BidName, minSequence uint64,
-) (bidstore.Findings, error) {
+func (l *Log) findInSegments(ctx context.Context, store *segment.Store, names []segment.BidName, minSequence uint64,
+) (segment.Findings, error) {
 	for {
 		findings, err := store.FindBids(ctx, names)
 		if len(findings.Unreadable) > 0 && l.peerLookup != nil {
@@ -75,7 +75,7 @@ func (l *Log) findInSegments(ctx context.Context, store *bidstore.Store, names [
 				return complete, nil
 			}
 		}
-		if !errors.Is(err, bidstore.ErrIncomplete) {
+		if !errors.Is(err, segment.ErrIncomplete) {
 			return findings, err
 		}
 		if l.peerLookup == nil {
@@ -85,11 +85,11 @@ func (l *Log) findInSegments(ctx context.Context, store *bidstore.Store, names [
 		if peerErr == nil {
 			return findings, nil
 		}
-		if findings, err = store.FindSurvivingBids(ctx, names); !errors.Is(err, bidstore.ErrIncomplete) {
+		if findings, err = store.FindSurvivingBids(ctx, names); !errors.Is(err, segment.ErrIncomplete) {
 			return findings, err
 		}
 		if !wakeup.Sleep(ctx, lookupRetryInterval) {
-			return bidstore.Findings{}, fmt.Errorf("look up %d bid IDs: %w, and no other gateway answers: %w", len(names), err, peerErr)
+			return segment.Findings{}, fmt.Errorf("look up %d bid IDs: %w, and no other gateway answers: %w", len(names), err, peerErr)
 		}
 	}
 }
@@ -104,28 +104,28 @@ type Lookup struct {
 
 // LookupBid reads the record of a (trader, bid ID). It is linearizable.
 func (l *Log) LookupBid(ctx context.Context, trader network.Identity, id bid.ID) (Lookup, error) {
-	return l.LookupName(ctx, bidstore.BidName{Trader: trader, ID: id})
+	return l.LookupName(ctx, segment.BidName{Trader: trader, ID: id})
 }
 
 // LookupName is LookupBid for a caller that may know the bid's round.
-func (l *Log) LookupName(ctx context.Context, name bidstore.BidName) (Lookup, error) {
+func (l *Log) LookupName(ctx context.Context, name segment.BidName) (Lookup, error) {
 	if err := l.WaitCurrent(ctx); err != nil {
 		return Lookup{}, err
 	}
-	findings, progress, err := l.findBids(ctx, []bidstore.BidName{name})
+	findings, progress, err := l.findBids(ctx, []segment.BidName{name})
 	if err := cmp.Or(err, findings.CheckReadable()); err != nil {
 		return Lookup{}, err
 	}
 	record := findings.Records[0]
 	if lost := findings.LostRounds; (record.Round == 0 && len(lost) > 0) || mayBeLost(findings, name, record) {
-		return Lookup{}, fmt.Errorf("%w: the bid may be in round %d, of which no gateway has a whole copy", bidstore.ErrIncomplete, lost.GetHighest())
+		return Lookup{}, fmt.Errorf("%w: the bid may be in round %d, of which no gateway has a whole copy", segment.ErrIncomplete, lost.GetHighest())
 	}
 	return Lookup{record, record.Round > 0, progress.ClosedThrough, progress.ExpiredThrough}, nil
 }
 
 // mayBeLost reports whether name's PreferredRound may hold a bid that the ID index lacks.
 // A record of another round does not rule that out, because the ID of a lost bid can be used again.
-func mayBeLost(findings bidstore.Findings, name bidstore.BidName, record Record) bool {
+func mayBeLost(findings segment.Findings, name segment.BidName, record Record) bool {
 	return record.Round != name.PreferredRound && findings.LostRounds.Contains(name.PreferredRound)
 }
 
@@ -137,9 +137,9 @@ const statusTimeout = 3 * time.Second
 func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatus, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
-	names := make([]bidstore.BidName, len(submissions))
+	names := make([]segment.BidName, len(submissions))
 	for i, submission := range submissions {
-		names[i] = bidstore.BidName{Trader: submission.Sealed.Trader, ID: submission.Sealed.ID, PreferredRound: submission.Sealed.Round}
+		names[i] = segment.BidName{Trader: submission.Sealed.Trader, ID: submission.Sealed.ID, PreferredRound: submission.Sealed.Round}
 	}
 	loadCount := l.GetLoadCount()
 	findings, progress, err := l.findBids(ctx, names)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -30,7 +30,7 @@ type Machine struct {
 	traders     traderTable
 	incomplete  incompleteRounds
 	revocations revocationSet
-	store       *bidstore.Store
+	store       *segment.Store
 	// loadCount lets a reader notice that the store was loaded with another state during its read.
 	loadCount atomic.Uint64
 
@@ -41,7 +41,7 @@ type Machine struct {
 }
 
 // NewMachine returns a machine that has no state until Load, and keeps its history in store.
-func NewMachine(store *bidstore.Store) *Machine {
+func NewMachine(store *segment.Store) *Machine {
 	machine := &Machine{store: store}
 	machine.visibleProgress.Store(&Progress{})
 	machine.incomplete.Store(&roundset.Set{})

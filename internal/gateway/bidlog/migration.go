@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
 )
 
 // The migration moves what LegacyFormat stored to segments, oldest first. It consists of replicated commands, so a
@@ -88,7 +88,7 @@ func (m *Machine) copyBids(batch *pebble.Batch) error {
 			progress.CopiedThrough = last
 			return err
 		}
-		id := bidstore.GetBidsID(round)
+		id := segment.GetBidsID(round)
 		err = m.copyRound(legacyRound{batch, round, bidCount}, &remainingBytes)
 		if err := errors.Join(err, m.saveExtent(batch, id)); err != nil {
 			return err
@@ -104,7 +104,7 @@ func (m *Machine) copyBids(batch *pebble.Batch) error {
 func (m *Machine) copyRound(legacy legacyRound, remainingBytes *int) error {
 	var indexes []uint64
 	var points []bid.Point
-	err := legacy.scanHeaders(m.store.GetExtent(bidstore.GetBidsID(legacy.round)).Count, legacy.bidCount, func(header *Header) bool {
+	err := legacy.scanHeaders(m.store.GetExtent(segment.GetBidsID(legacy.round)).Count, legacy.bidCount, func(header *Header) bool {
 		indexes, points = append(indexes, header.Index), append(points, header.Point)
 		*remainingBytes -= max(int(header.Size), migrationBatchBytes/purgeBatchSize)
 		return *remainingBytes > 0

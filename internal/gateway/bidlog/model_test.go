@@ -14,15 +14,15 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 const (
 	// The model's rounds cross the boundary between two archive segments.
-	modelFirstRound      = bidstore.ArchiveRoundCount - 12
+	modelFirstRound      = segment.ArchiveRoundCount - 12
 	modelRetentionRounds = 20
 )
 
@@ -121,7 +121,7 @@ func (m *model) commitCommand() {
 func (m *model) checkReplica(replica *bidlogtest.Replica, mayBeIncomplete bool) {
 	t, expired, trees := m.t, replica.GetProgress().ExpiredThrough, bidtree.NewCache(replica.Log)
 	check := func(name string, expected, actual any, err error) {
-		if !mayBeIncomplete || !errors.Is(err, bidstore.ErrIncomplete) {
+		if !mayBeIncomplete || !errors.Is(err, segment.ErrIncomplete) {
 			require.NoError(t, err, "failed_read of %s", name)
 			require.Equal(t, expected, actual, "wrong_%s", name)
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -61,7 +61,7 @@ func (m *Machine) applyMarkFull(batch *pebble.Batch, round network.Round) error 
 func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *openRound) (hasRoom bool, err error) {
 	quota, byteCount := legacyQuota, uint64(0)
 	if !open.isLegacy {
-		quota, byteCount = segmentQuota, m.store.GetExtent(bidstore.GetBidsID(sealed.Round)).Size
+		quota, byteCount = segmentQuota, m.store.GetExtent(segment.GetBidsID(sealed.Round)).Size
 	}
 	switch {
 	case open.isFull:

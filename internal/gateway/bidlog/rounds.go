@@ -7,14 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // readHistory calls readState with a snapshot, and then readStore with a store that is no older. The snapshot is released
 // in between, because readStore may wait for a peer. It is skipped if readState has found the answer.
 func (l *Log) readHistory(readState func(pebble.Reader, *Progress) (isFound bool, err error),
-	readStore func(store *bidstore.Store, sequence uint64) error,
+	readStore func(store *segment.Store, sequence uint64) error,
 ) error {
 	store, loadCount := l.machine.store, l.machine.loadCount.Load()
 	var sequence uint64
@@ -45,7 +45,7 @@ var ErrStateReplaced = errors.New("the bid log's state was replaced during the r
 
 // readRound reads a retained round from wherever its bids are.
 func (l *Log) readRound(round network.Round, readLegacy func(legacyRound) error,
-	readSegment func(context.Context, *bidstore.Store) error,
+	readSegment func(context.Context, *segment.Store) error,
 ) error {
 	return l.readHistory(func(state pebble.Reader, progress *Progress) (bool, error) {
 		bidCount, err := readLegacyCount(state, progress, round)
@@ -53,7 +53,7 @@ func (l *Log) readRound(round network.Round, readLegacy func(legacyRound) error,
 			return false, err
 		}
 		return true, readLegacy(legacyRound{state, round, bidCount})
-	}, func(store *bidstore.Store, _ uint64) error {
+	}, func(store *segment.Store, _ uint64) error {
 		// The store bounds its own wait for a repair.
 		return readSegment(context.Background(), store)
 	})
@@ -67,7 +67,7 @@ func joinPoint(encapsulation *network.G1, coordinate []byte) (point bid.Point) {
 	return point
 }
 
-func (h *Header) setBid(stored *bidstore.Bid) *Header {
+func (h *Header) setBid(stored *segment.Bid) *Header {
 	h.Index, h.Trader, h.ID, h.Hash, h.Encapsulation = stored.Index, stored.Trader, stored.ID, stored.Hash, stored.Point
 	h.Point, h.Size = joinPoint(&stored.Point, stored.Coordinate), uint32(len(stored.Bytes()))
 	return h
@@ -78,9 +78,9 @@ func (h *Header) setBid(stored *bidstore.Bid) *Header {
 func (l *Log) ScanHeaders(round network.Round, firstIndex uint64, visit func(*Header) bool) error {
 	return l.readRound(round, func(legacy legacyRound) error {
 		return legacy.scanHeaders(firstIndex, legacy.bidCount, visit)
-	}, func(ctx context.Context, store *bidstore.Store) error {
+	}, func(ctx context.Context, store *segment.Store) error {
 		var header Header
-		return store.ScanBids(ctx, round, firstIndex, func(stored *bidstore.Bid) bool { return visit(header.setBid(stored)) })
+		return store.ScanBids(ctx, round, firstIndex, func(stored *segment.Bid) bool { return visit(header.setBid(stored)) })
 	})
 }
 
@@ -95,8 +95,8 @@ func (l *Log) ReadHeaders(round network.Round, indexes []uint64, visit func(*Hea
 			}
 			return err
 		})
-	}, func(ctx context.Context, store *bidstore.Store) error {
-		return store.ReadBids(ctx, round, indexes, func(stored *bidstore.Bid) { visit(header.setBid(stored)) })
+	}, func(ctx context.Context, store *segment.Store) error {
+		return store.ReadBids(ctx, round, indexes, func(stored *segment.Bid) { visit(header.setBid(stored)) })
 	})
 }
 
@@ -119,8 +119,8 @@ func (l *Log) ReadBodies(round network.Round, indexes []uint64) ([][]byte, error
 			addBody(value)
 			return nil
 		})
-	}, func(ctx context.Context, store *bidstore.Store) error {
-		return store.ReadBids(ctx, round, indexes, func(stored *bidstore.Bid) { addBody(stored.Bytes()) })
+	}, func(ctx context.Context, store *segment.Store) error {
+		return store.ReadBids(ctx, round, indexes, func(stored *segment.Bid) { addBody(stored.Bytes()) })
 	})
 	return bodies, err
 }
@@ -131,7 +131,7 @@ func (l *Log) ReadBidHashes(round network.Round, firstIndex uint64) (hashes []ne
 	err = l.readRound(round, func(legacy legacyRound) (err error) {
 		hashes, err = legacy.readHashes(firstIndex)
 		return err
-	}, func(ctx context.Context, store *bidstore.Store) (err error) {
+	}, func(ctx context.Context, store *segment.Store) (err error) {
 		hashes, err = store.ReadBidHashes(ctx, round, firstIndex)
 		return err
 	})
@@ -143,7 +143,7 @@ func (l *Log) ReadBidCount(round network.Round) (bidCount uint64, err error) {
 	err = l.readRound(round, func(legacy legacyRound) error {
 		bidCount = legacy.bidCount
 		return nil
-	}, func(ctx context.Context, store *bidstore.Store) (err error) {
+	}, func(ctx context.Context, store *segment.Store) (err error) {
 		bidCount, _, err = store.ReadRoundSize(ctx, round)
 		return err
 	})
@@ -157,7 +157,7 @@ func (l *Log) ReadRoundSize(round network.Round) (bidCount, sealedByteCount uint
 			bidCount, sealedByteCount = bidCount+1, sealedByteCount+uint64(header.Size)
 			return true
 		})
-	}, func(ctx context.Context, store *bidstore.Store) (err error) {
+	}, func(ctx context.Context, store *segment.Store) (err error) {
 		bidCount, sealedByteCount, err = store.ReadRoundSize(ctx, round)
 		return err
 	})

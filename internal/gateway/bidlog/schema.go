@@ -2,7 +2,7 @@
 // of each round in log order, closed and expired rounds, attestations and anchors.
 //
 // The state database holds only what can change. Bids, bid sets, attestations and anchors are
-// appended to the segments of package bidstore, and the state holds the extents of those.
+// appended to the segments of package segment, and the state holds the extents of those.
 //
 // Invariants:
 //   - Applying a command depends on the state database alone, never on a segment, a clock or
@@ -18,7 +18,7 @@
 //	'k' keyper  the round through which that keyper's attestations have no hole
 //	'o' round   for a range of rounds that opened late and ends here: the closed round then; the range's first round
 //	's' round   the extent of an unsettled round's bids
-//	's'         the last rebuild's bidstore.Fork
+//	's'         the last rebuild's segment.Fork
 //	'e' round   the extent of an archive segment
 //	'e'         the store's sequence
 //	'w' ...     the ID window; see id_window.go
@@ -35,7 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -70,7 +70,7 @@ const (
 )
 
 // ErrExpired marks a round whose bids are past their retention.
-var ErrExpired = bidstore.ErrExpired
+var ErrExpired = segment.ErrExpired
 
 // Progress holds the log's watermarks. ExpiredThrough <= OpenedThrough <= ClosedThrough.
 type Progress struct {
@@ -99,7 +99,7 @@ const legacyProgressSize = 6 * 8
 
 // CheckRetained fails with ErrExpired if the bids of round are past their retention.
 func (p Progress) CheckRetained(round network.Round) error {
-	return bidstore.CheckRetained(round, p.ExpiredThrough)
+	return segment.CheckRetained(round, p.ExpiredThrough)
 }
 
 func writeProgress(batch *pebble.Batch, progress Progress) error {
@@ -131,7 +131,7 @@ func readProgress(state pebble.Reader) (Progress, error) {
 }
 
 // Record is what the log knows about a (trader, bid ID).
-type Record = bidstore.Record
+type Record = segment.Record
 
 // Header describes a stored bid without its ciphertext.
 type Header struct {

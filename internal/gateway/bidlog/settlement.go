@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -72,14 +72,14 @@ func (m *Machine) applySettle(batch *pebble.Batch, set proof.BidSet) error {
 		return err
 	}
 	progress.SettledThrough = round
-	if err := m.store.Settle(set); err != nil || bidCount == 0 {
+	if err := m.store.FinalizeRound(set); err != nil || bidCount == 0 {
 		return err
 	}
 	if round <= progress.LegacyThrough {
 		err = batch.Delete(makeRoundKey(prefixRound, round), nil)
 	}
 	return errors.Join(err,
-		batch.Delete(makeRoundKey(prefixBidsExtent, round), nil), m.saveExtent(batch, bidstore.GetArchiveID(round)))
+		batch.Delete(makeRoundKey(prefixBidsExtent, round), nil), m.saveExtent(batch, segment.GetArchiveID(round)))
 }
 
 // ReadBidSet returns the kept bid set of a settled or expired round, or else ErrUnsettled.
@@ -96,7 +96,7 @@ func (l *Log) ReadBidSet(ctx context.Context, round network.Round) (set proof.Bi
 		return true, readValue(state, makeRoundKey(prefixRound, round), 8+hashSize, func(value []byte) {
 			set = proof.BidSet{Round: round, BidCount: binary.BigEndian.Uint64(value), Root: network.Hash(value[8:])}
 		})
-	}, func(store *bidstore.Store, _ uint64) (err error) {
+	}, func(store *segment.Store, _ uint64) (err error) {
 		set, err = store.ReadBidSet(ctx, round)
 		return err
 	})

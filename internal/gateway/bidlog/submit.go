@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -186,7 +186,7 @@ func (m *Machine) admitBid(batch *pebble.Batch, sealed *bid.Sealed, status Admis
 		}
 		open = &openRound{bidCount: legacyCount, isLegacy: legacyCount > 0 || m.progress.Format == LegacyFormat, isFull: fullCount == math.MaxUint64}
 		if !open.isLegacy {
-			open.bidCount = m.store.GetExtent(bidstore.GetBidsID(sealed.Round)).Count
+			open.bidCount = m.store.GetExtent(segment.GetBidsID(sealed.Round)).Count
 		}
 		m.openRounds[sealed.Round] = open
 	}
@@ -206,7 +206,7 @@ func (m *Machine) saveOpenRounds(batch *pebble.Batch) (err error) {
 		if open.isChanged = false; open.isLegacy {
 			err = errors.Join(err, batch.Set(makeRoundKey(prefixRound, round), appendUint64(nil, open.bidCount), nil))
 		} else {
-			err = errors.Join(err, m.saveExtent(batch, bidstore.GetBidsID(round)))
+			err = errors.Join(err, m.saveExtent(batch, segment.GetBidsID(round)))
 		}
 	}
 	m.changedRounds = m.changedRounds[:0]

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -51,7 +51,7 @@ func TestCacheDropsTheBidsOfAReplacedHistory(t *testing.T) {
 
 	rebuilt.CloseRounds(2, 2)
 	store := superseded.Leader.History
-	store.SetFetcher(func(ctx context.Context, id bidstore.SegmentID) error {
+	store.SetFetcher(func(ctx context.Context, id segment.ID) error {
 		return store.Repair(ctx, id, func(_ context.Context, offset uint64, maxBytes int) ([]byte, error) {
 			return rebuilt.Leader.History.ReadChunk(id, offset, maxBytes)
 		})

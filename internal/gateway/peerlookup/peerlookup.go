@@ -16,7 +16,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -44,13 +44,13 @@ type Client struct {
 }
 
 // FindBids is a bidlog.PeerLookup.
-func (c *Client) FindBids(ctx context.Context, names []bidstore.BidName, minSequence uint64) (bidstore.Findings, error) {
-	callPeer := func(ctx context.Context, peer network.Identity) (bidstore.Findings, error) {
+func (c *Client) FindBids(ctx context.Context, names []segment.BidName, minSequence uint64) (segment.Findings, error) {
+	callPeer := func(ctx context.Context, peer network.Identity) (segment.Findings, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		response, err := c.Call(ctx, peer, encodeRequest(names, minSequence))
 		if err != nil {
-			return bidstore.Findings{}, err
+			return segment.Findings{}, err
 		}
 		return parseResponse(response, len(names))
 	}
@@ -70,10 +70,10 @@ func (c *Client) FindBids(ctx context.Context, names []bidstore.BidName, minSequ
 		}
 		err = errors.Join(err, result.Err)
 	}
-	return bidstore.Findings{}, err
+	return segment.Findings{}, err
 }
 
-func encodeRequest(names []bidstore.BidName, minSequence uint64) []byte {
+func encodeRequest(names []segment.BidName, minSequence uint64) []byte {
 	request := binary.BigEndian.AppendUint64(make([]byte, 0, headerSize+len(names)*itemSize), minSequence)
 	request = append(request, requestVersion)
 	for _, name := range names {
@@ -83,7 +83,7 @@ func encodeRequest(names []bidstore.BidName, minSequence uint64) []byte {
 	return request
 }
 
-func parseRequest(request []byte) (names []bidstore.BidName, minSequence uint64, err error) {
+func parseRequest(request []byte) (names []segment.BidName, minSequence uint64, err error) {
 	if len(request)%itemSize != headerSize {
 		return nil, 0, fmt.Errorf("lookup request has %d bytes, expected %d plus a multiple of %d", len(request), headerSize, itemSize)
 	}
@@ -92,19 +92,19 @@ func parseRequest(request []byte) (names []bidstore.BidName, minSequence uint64,
 	}
 	for item := range slices.Chunk(request[headerSize:], itemSize) {
 		round := network.Round(binary.BigEndian.Uint64(item[nameSize:]))
-		names = append(names, bidstore.BidName{Trader: network.Identity(item), ID: bid.ID(item[traderSize:]), PreferredRound: round})
+		names = append(names, segment.BidName{Trader: network.Identity(item), ID: bid.ID(item[traderSize:]), PreferredRound: round})
 	}
 	return names, binary.BigEndian.Uint64(request), nil
 }
 
-func parseResponse(response []byte, nameCount int) (findings bidstore.Findings, err error) {
+func parseResponse(response []byte, nameCount int) (findings segment.Findings, err error) {
 	if expected := 16 + nameCount*recordSize; len(response) != expected {
 		return findings, fmt.Errorf("lookup response has %d bytes, expected %d", len(response), expected)
 	}
 	findings.Sequence = binary.BigEndian.Uint64(response)
 	findings.ExpiredThrough = network.Round(binary.BigEndian.Uint64(response[8:]))
 	for rest := response[16:]; len(rest) > 0; rest = rest[recordSize:] {
-		findings.Records = append(findings.Records, bidstore.Record{
+		findings.Records = append(findings.Records, segment.Record{
 			Round: network.Round(binary.BigEndian.Uint64(rest)),
 			Epoch: network.Epoch(binary.BigEndian.Uint64(rest[8:])),
 			Hash:  network.Hash(rest[16:]),

@@ -10,7 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -39,7 +39,7 @@ func TestGatewayWithoutHistoryGivesTheSameVerdicts(t *testing.T) {
 		}
 		wiped.SetPeerLookup(client.FindBids)
 		_, err := wiped.LookupBid(newTimeoutContext(t), stored.Sealed.Trader, bid.ID{1})
-		require.ErrorIs(t, err, bidstore.ErrIncomplete, "no reachable gateway has a complete index")
+		require.ErrorIs(t, err, segment.ErrIncomplete, "no reachable gateway has a complete index")
 
 		peers = append(peers, network.Identity{2})
 		verdicts, err := wiped.Submit(t.Context(), []*bidlog.Submission{stored, cluster.Seal(later, bid.ID{1}, nil), cluster.Seal(later, bid.ID{2}, nil)})
@@ -88,7 +88,7 @@ func newTimeoutContext(t *testing.T) context.Context {
 func FuzzMessages(f *testing.F) {
 	cluster := bidlogtest.NewCluster(f)
 	f.Add(make([]byte, 8+2*nameSize))
-	f.Add(encodeRequest(make([]bidstore.BidName, 2), 0))
+	f.Add(encodeRequest(make([]segment.BidName, 2), 0))
 	f.Add(make([]byte, 16+recordSize))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if findings, err := parseResponse(message, 1); err == nil {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
@@ -122,7 +122,7 @@ func TestAddedRegistryNodeTicksWithoutTheOldRoster(t *testing.T) {
 func (f *fixture) startBidLog(t *testing.T, env node.Environment, name string, wrapMesh func(replication.Mesh) replication.Mesh) (log *bidlog.Log) {
 	role, config := f.loadNode(t, name)
 	f.startNode(t, env, name, role, config, func(runtime *node.Runtime) error {
-		store, err := bidstore.Open(runtime.Data, runtime.Log)
+		store, err := segment.Open(runtime.Data, runtime.Log)
 		if err != nil {
 			return err
 		}

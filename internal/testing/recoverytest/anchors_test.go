@@ -15,7 +15,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -225,7 +225,7 @@ func (r *run) findConsecutiveAnchors(gateway *devnet.Node) (first, second *proof
 // stopAndEraseAnchors zeroes the archive from the first signature of first through that of last.
 func (r *run) stopAndEraseAnchors(gateway *devnet.Node, first, last *proof.Anchor) {
 	gateway.Stop()
-	path := filepath.Join(gateway.Config.DataDirectory, bidstore.GetArchiveID(first.Round).String())
+	path := filepath.Join(gateway.Config.DataDirectory, segment.GetArchiveID(first.Round).String())
 	data, err := os.ReadFile(path)
 	require.NoError(r, err)
 	start, lastStart := bytes.Index(data, first.Signatures[0].Signature[:]), bytes.Index(data, last.Signatures[0].Signature[:])

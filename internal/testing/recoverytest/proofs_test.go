@@ -14,7 +14,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -147,11 +147,11 @@ func (r *run) requireProofsAfterDamage(first, last network.Round, expected map[n
 	keypers[0].Stop()
 	newest.Stop()
 	r.restartNodes(r.gateways[2:], r.wipeDisk)
-	segments, err := filepath.Glob(filepath.Join(newest.Config.DataDirectory, bidstore.GetArchiveID(first).String()+"*"))
+	segments, err := filepath.Glob(filepath.Join(newest.Config.DataDirectory, segment.GetArchiveID(first).String()+"*"))
 	require.NoError(t, err)
 	require.NotEmpty(t, segments)
-	for _, segment := range segments {
-		require.NoError(t, damageFile(segment))
+	for _, path := range segments {
+		require.NoError(t, damageFile(path))
 	}
 	r.restartNodes([]*devnet.Node{older, newest, keypers[3]}, keepDisk)
 	// The flag would give up the older survivor before it has connected. Only the first keyper is down.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -66,7 +66,7 @@ func TestRecoveryCopiesHistoryFromARemovedGatewayOfThePreviousVersion(t *testing
 	successor.Stop()
 
 	// The successor loses only data that the removed gateway has: the bid, and the start of the archive segment.
-	archiveName := bidstore.GetArchiveID(bid.Round).String()
+	archiveName := segment.GetArchiveID(bid.Round).String()
 	removedArchive, err := os.Stat(filepath.Join(removed.Config.DataDirectory, archiveName))
 	require.NoError(t, err)
 	archivePath := filepath.Join(successor.Config.DataDirectory, archiveName)
@@ -75,7 +75,7 @@ func TestRecoveryCopiesHistoryFromARemovedGatewayOfThePreviousVersion(t *testing
 	require.Less(t, removedArchive.Size(), int64(len(archive)))
 	clear(archive[:removedArchive.Size()])
 	require.NoError(t, os.WriteFile(archivePath, archive, 0o600))
-	require.NoError(t, os.RemoveAll(filepath.Join(successor.Config.DataDirectory, bidstore.GetBidsID(bid.Round).String())))
+	require.NoError(t, os.RemoveAll(filepath.Join(successor.Config.DataDirectory, segment.GetBidsID(bid.Round).String())))
 	require.NoError(t, successor.Start())
 	for _, node := range wiped {
 		require.NoError(t, os.RemoveAll(node.Config.DataDirectory))

@@ -26,7 +26,7 @@ type BidExpiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last round whose bids have expired in the gateway's applied state.
 	ExpiredThrough uint64 `protobuf:"varint,1,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
-	// That state's bidstore.Fork ID, which grows with each generation.
+	// That state's segment.Fork ID, which grows with each generation.
 	ForkId        uint64 `protobuf:"varint,2,opt,name=fork_id,json=forkId,proto3" json:"fork_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -20,7 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
@@ -50,7 +50,7 @@ type Replica struct {
 	Store        *pebble.DB
 	appliedCount int
 	// History is in Directory, which is in memory.
-	History   *bidstore.Store
+	History   *segment.Store
 	Directory *datadir.Directory
 	// AfterView, if set, runs at the end of each view.
 	AfterView func()
@@ -94,7 +94,7 @@ func (r *Replica) Restart() {
 		require.NoError(r.cluster.t, r.History.Close())
 	}
 	var err error
-	r.History, err = bidstore.Open(r.Directory, slog.New(slog.DiscardHandler))
+	r.History, err = segment.Open(r.Directory, slog.New(slog.DiscardHandler))
 	require.NoError(r.cluster.t, err)
 	r.machine = bidlog.NewMachine(r.History)
 	require.NoError(r.cluster.t, r.machine.Load(r.Store))

@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 )
 
 // InstallSnapshot replaces the replica's state, but not its history, with that of source.
@@ -30,7 +30,7 @@ func (r *Replica) InstallSnapshot(source *Replica) {
 
 // Backfill repairs every missing segment from the first of peers that has each range, and completes the ID index.
 func (r *Replica) Backfill(peers ...*Replica) {
-	repairSegment := func(ctx context.Context, id bidstore.SegmentID) error {
+	repairSegment := func(ctx context.Context, id segment.ID) error {
 		return r.History.Repair(ctx, id, func(_ context.Context, offset uint64, maxBytes int) ([]byte, error) {
 			for _, peer := range peers {
 				if chunk, err := peer.History.ReadChunk(id, offset, maxBytes); err == nil {

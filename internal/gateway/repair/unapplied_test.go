@@ -1,0 +1,203 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// recoveringGroup knows the last entries of its peer to be committed.
+type recoveringGroup struct {
+	Group
+	applyEntries func()
+}
+
+func (g recoveringGroup) ApplyCommittedAtPeers(context.Context) error {
+	g.applyEntries()
+	return nil
+}
+
+// The newest survivor has lost its archive, and the older one has the last attestation only in its log.
+func TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.attestRound(1)
+	g.addMembers(1)
+	g.attestRound(2)
+	g.addMembers(1)
+	older, newest := g.members[0], g.members[1]
+	older.service.group = &connectedPeer{hasUnappliedEntries: true}
+	require.Equal(t, 2, newest.countAttestations())
+	newest.rewriteSegment(archiveID, func([]byte) []byte { return nil })
+
+	_, err := newest.service.FindLostOrUnreadable(t.Context(), false)
+	require.ErrorContains(t, err, "not applied yet")
+	newest.service.group = recoveringGroup{newest.service.group, older.CatchUp}
+	_, err = newest.service.FindLostOrUnreadable(t.Context(), true)
+	require.NoError(t, err)
+	require.Equal(t, 2, newest.countAttestations())
+}
+
+// loggingGroup does not know whether commands, the last entries of its peers, are committed.
+type loggingGroup struct {
+	Group
+	commands [][]byte
+}
+
+func (g loggingGroup) FetchUnappliedCommands(context.Context) ([][]byte, error) {
+	return g.commands, nil
+}
+
+// addAttestation returns the offset and the size of the new record.
+func (g *testGroup) addAttestation(round network.Round, keyper network.KeyperIndex) (offset, size int) {
+	offset = int(g.Leader.History.GetExtent(archiveID).Size)
+	attestation := bidlog.RoundAttestation{Round: round, Attestation: network.Attestation{Keyper: keyper, Signature: network.Signature{63: 1}}}
+	require.NoError(g.t, g.Leader.AddAttestations(g.t.Context(), []bidlog.RoundAttestation{attestation}))
+	return offset, int(g.Leader.History.GetExtent(archiveID).Size) - offset
+}
+
+// recoverAttestations adds the newest survivor, erases a range of its archive and recovers it with commands,
+// which the older survivor has not applied. It returns the attestations of round 1 before and after that,
+// and whether the recovery must mark that round.
+func (g *testGroup) recoverAttestations(offset, size, threshold int, commands [][]byte) (expected, actual []network.Attestation, isMarked bool) {
+	t := g.t
+	g.addMembers(1)
+	older, newest := g.members[0], g.members[1]
+	older.service.group = &connectedPeer{hasUnappliedEntries: true}
+	newest.service.group = loggingGroup{newest, commands}
+	before, err := newest.ReadAttestations(1, 1)
+	require.NoError(t, err)
+	newest.eraseRange(archiveID, offset, size)
+
+	_, err = newest.service.FindLostOrUnreadable(t.Context(), true)
+	require.NoError(t, err)
+	plan, err := newest.PlanProofRestoration(t.Context(), commands, newest.GetSalvagedRounds(), func(network.Round) (int, error) { return threshold, nil })
+	require.NoError(t, err)
+	for _, command := range append(plan.Insertions, bidlog.SelectAttestations(commands, newest.GetSalvagedRounds())...) { // As the recovery does.
+		_, err = g.Leader.Propose(t.Context(), command)
+		require.NoError(t, err)
+	}
+	newest.CatchUp()
+	after, err := newest.ReadAttestations(1, 1)
+	require.NoError(t, err)
+	newest.requireBidSets()
+	return before[0], after[0], plan.UnverifiedRounds.Contains(1)
+}
+
+// The newest survivor has lost only a round's first attestation, and does not know the older one's entry of it to be committed.
+func TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.addMembers(1)
+	offset, size := g.addAttestation(1, 0)
+	commands := g.members[0].ListUnappliedCommands()
+	g.addAttestation(1, 1)
+	expected, actual, isMarked := g.recoverAttestations(offset, size, 1, commands)
+	require.False(t, isMarked)
+	require.Equal(t, expected, actual)
+}
+
+// Two peers return the same entries, of which the last is intact in the archive.
+func TestSalvageRestoresSeveralUnappliedRecords(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.addMembers(1)
+	offset, _ := g.addAttestation(1, 0)
+	shorterLog := g.members[0].ListUnappliedCommands()
+	g.anchorRound(2)
+	end, _ := g.addAttestation(1, 1)
+	expected, actual, isMarked := g.recoverAttestations(offset, end-offset, 1, slices.Concat(shorterLog, g.members[0].ListUnappliedCommands()))
+	require.False(t, isMarked)
+	require.Equal(t, expected, actual)
+	anchors, err := g.members[1].ReadAnchors(2, 1)
+	require.NoError(t, err)
+	require.NotNil(t, anchors[0])
+}
+
+// recoverFromLongerGap loses the second and third of four attestations but for keptSize bytes, and a record that nobody has.
+func recoverFromLongerGap(t *testing.T, keptSize, threshold int) (expected, actual []network.Attestation, isMarked bool) {
+	g := newTestGroup(t, 0)
+	g.addAttestation(1, 0)
+	g.addMembers(1)
+	offset, _ := g.addAttestation(1, 1)
+	g.addAttestation(1, 2)
+	commands := g.members[0].ListUnappliedCommands()
+	g.addAttestation(2, 0)
+	end, _ := g.addAttestation(1, 3)
+	return g.recoverAttestations(offset+keptSize, end-offset-keptSize, threshold, commands)
+}
+
+func TestSalvageRestoresAnUnappliedRecordByItsChecksum(t *testing.T) {
+	const headerSize, threshold = 8, 2
+	expected, actual, isMarked := recoverFromLongerGap(t, headerSize, threshold)
+	require.False(t, isMarked)
+	require.Equal(t, expected[:threshold], actual[:threshold])
+}
+
+func TestRepeatedAttestationsPrecedeALaterOneThatMakesNoProof(t *testing.T) {
+	expected, actual, isMarked := recoverFromLongerGap(t, 0, 3)
+	require.False(t, isMarked)
+	require.Equal(t, expected, actual)
+}
+
+// The disks would be the same if the entry were uncommitted, and the remaining attestations had been the proof.
+func TestProofWhoseSignersNoHashVerifiesIsMarked(t *testing.T) {
+	expected, actual, isMarked := recoverFromLongerGap(t, 0, 2)
+	require.ElementsMatch(t, expected, actual)
+	require.True(t, isMarked)
+}
+
+// A later attestation lies between two gaps, of which the first held the repeated one.
+func TestProofWithAttestationsOfAnUnknownGapIsMarked(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.addMembers(1)
+	offset, size := g.addAttestation(1, 0)
+	commands := g.members[0].ListUnappliedCommands()
+	g.addAttestation(1, 1)
+	laterOffset, _ := g.addAttestation(2, 0)
+	g.addMembers(1)
+	newest := g.members[1]
+	newest.eraseRange(archiveID, offset, size)
+	newest.eraseRange(archiveID, laterOffset, size)
+	require.NoError(t, newest.repairArchive())
+	for _, thresholdErr := range []error{nil, context.DeadlineExceeded} {
+		plan, err := newest.PlanProofRestoration(t.Context(), commands, newest.GetSalvagedRounds(), func(network.Round) (int, error) { return 2, thresholdErr })
+		require.Equal(t, thresholdErr, err)
+		require.Equal(t, roundset.New(1, 1), plan.UnverifiedRounds)
+	}
+}
+
+// The uncommitted record has the size of the lost one.
+func TestUncommittedAttestationChangesNoProof(t *testing.T) {
+	deposed := newTestGroup(t, 0)
+	deposed.addMembers(1)
+	deposed.addAttestation(1, 0)
+	for _, keptSize := range []int{0, 8} {
+		g := newTestGroup(t, 0)
+		g.addMembers(1)
+		offset, size := g.addAttestation(2, 0)
+		g.addAttestation(1, 1)
+		expected, actual, _ := g.recoverAttestations(offset+keptSize, size-keptSize, 1, deposed.members[0].ListUnappliedCommands())
+		require.Len(t, actual, 2)
+		require.Equal(t, expected, actual[:1])
+	}
+}
+
+// The older survivor refuses each read that reaches into its unapplied entries.
+func TestSalvageKeepsWhatASurvivorWithUnappliedEntriesHasApplied(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.attestRound(1)
+	g.addMembers(1)
+	g.attestRound(2)
+	g.addMembers(1)
+	older, newest := g.members[0], g.members[1]
+	older.service.group = &connectedPeer{hasUnappliedEntries: true}
+	older.eraseSettlements(2)
+	newest.rewriteSegment(archiveID, func([]byte) []byte { return nil })
+	_, err := newest.service.FindLostOrUnreadable(t.Context(), true)
+	require.NoError(t, err)
+	require.Equal(t, 1, newest.countAttestations())
+}

@@ -1,0 +1,191 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+)
+
+const (
+	maxRecordSize = recordHeaderSize + maxPayloadSize
+	// maxCombinations bounds the checksums of one record's search. Two copies of the largest record have 1,024 combinations.
+	maxCombinations = 1 << 12
+)
+
+// RawReader returns the result of ReadRaw at some gateway.
+type RawReader = func(ctx context.Context, id ID, offset uint64, maxBytes int) ([]byte, error)
+
+// Copy is one gateway's history, for a salvage.
+type Copy struct {
+	Inventory Inventory
+	Read      RawReader
+	// ReadStrictly returns the result of ReadRawStrictly.
+	ReadStrictly RawReader
+	// HasNoDivergence is set for a gateway whose version does not record which archive records may be superseded, and so serves all.
+	HasNoDivergence bool
+}
+
+// ReadRaw returns the unverified bytes of a segment from offset on, with zeros for holes and unreadable blocks.
+// It returns fewer than maxBytes only if the segment ends, or continues with archive records that may be of a superseded history.
+func (s *Store) ReadRaw(ctx context.Context, id ID, offset uint64, maxBytes int) ([]byte, error) {
+	return s.readCurrentBytes(ctx, s.readAllBytes, id, offset, maxBytes)
+}
+
+func (s *Store) readCurrentBytes(ctx context.Context, read RawReader, id ID, offset uint64, maxBytes int) ([]byte, error) {
+	end, err := s.measureCurrentSize(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return readBefore(ctx, read, id, offset, maxBytes, end)
+}
+
+// readAllBytes is ReadRaw for the records of any history.
+func (s *Store) readAllBytes(_ context.Context, id ID, offset uint64, maxBytes int) ([]byte, error) {
+	return s.readRaw(id, offset, maxBytes, false)
+}
+
+func (s *Store) readRaw(id ID, offset uint64, maxBytes int, isStrict bool) ([]byte, error) {
+	if maxBytes <= 0 || maxBytes > 2*MaxChunkSize || offset > math.MaxInt64-2*MaxChunkSize {
+		return nil, fmt.Errorf("read %s: offset %d or maxBytes %d is out of range", id, offset, maxBytes)
+	}
+	// The buffer comes first, because its bytes move to the file.
+	var end uint64
+	s.mutex.Lock()
+	if t := s.tails[id]; t != nil && len(t.data) > 0 {
+		end = t.offset + uint64(len(t.data))
+	}
+	s.mutex.Unlock()
+	if info, err := s.directory.FS.Stat(s.directory.Join(id.String())); err == nil {
+		end = max(end, uint64(info.Size()))
+	} else if !errors.Is(err, datadir.ErrNotFound) {
+		return nil, fmt.Errorf("read %s: %w", id, err)
+	}
+	reader, data := s.newReader(id), make([]byte, min(uint64(maxBytes), max(end, offset)-offset))
+	defer reader.close()
+	for start := 0; start < len(data); {
+		position := offset + uint64(start)
+		block := data[start:min(len(data), start+measureBlockRest(position))]
+		if _, err := reader.readAt(block, position); isStrict && errors.Is(err, syscall.EIO) {
+			return nil, fmt.Errorf("%w: %s", ErrUnreadable, err.Error())
+		} else if err != nil && !datadir.IsLost(err) {
+			return nil, err
+		}
+		start += len(block)
+	}
+	return data, nil
+}
+
+// measureBlockRest returns the number of bytes from offset to the end of its block.
+func measureBlockRest(offset uint64) int { return datadir.BlockSize - int(offset%datadir.BlockSize) }
+
+// readRawRange returns size bytes, with zeros beyond the segment's end.
+func readRawRange(ctx context.Context, read RawReader, id ID, offset, size uint64) ([]byte, error) {
+	data := make([]byte, size)
+	for start := uint64(0); start < size; start += readSize {
+		part, err := read(ctx, id, offset+start, int(min(size-start, readSize)))
+		if err != nil {
+			return nil, err
+		}
+		copy(data[start:], part)
+	}
+	return data, nil
+}
+
+// CombineRecord returns the record at offset, within maxBytes, if this disk and peers together have each of its blocks.
+// It returns nil otherwise, and if this disk alone has the record. A peer that fails is left out.
+func (s *Store) CombineRecord(ctx context.Context, id ID, offset uint64, maxBytes int, peers []RawReader) []byte {
+	var copies [][]byte
+	for index, read := range append([]RawReader{s.readAllBytes}, peers...) {
+		if data, err := read(ctx, id, offset, min(maxBytes, maxRecordSize)); index == 0 && parseRecord(id, offset, data) != nil {
+			return nil
+		} else if err == nil {
+			copies = append(copies, data)
+		}
+	}
+	return combineBlocks(id, offset, copies)
+}
+
+// combineBlocks returns an intact record at offset of which each block is from one of copies, or nil.
+// The copies start at offset. The checksum decides between blocks that differ.
+func combineBlocks(id ID, offset uint64, copies [][]byte) []byte {
+	remainingCount := maxCombinations
+	var extend func(prefix []byte) []byte
+	extend = func(prefix []byte) []byte {
+		if len(prefix) >= recordHeaderSize {
+			if size := readRecordSize(prefix); size > maxRecordSize || size <= len(prefix) {
+				if remainingCount--; parseRecord(id, offset, prefix) == nil {
+					return nil
+				}
+				return prefix[:size]
+			}
+		}
+		blocks := listBlockVariants(copies, len(prefix), measureBlockRest(offset+uint64(len(prefix))))
+		if len(blocks) == 0 {
+			remainingCount--
+		}
+		for i := 0; i < len(blocks) && remainingCount > 0; i++ {
+			if record := extend(append(prefix, blocks[i]...)); record != nil {
+				return record
+			}
+		}
+		return nil
+	}
+	return extend(make([]byte, 0, maxRecordSize+datadir.BlockSize))
+}
+
+// listBlockVariants returns the distinct contents of size bytes from start, the most frequent first.
+func listBlockVariants(copies [][]byte, start, size int) (variants [][]byte) {
+	counts := map[string]int{}
+	for _, data := range copies {
+		if start >= len(data) {
+			continue
+		}
+		block := data[start:min(start+size, len(data))]
+		if counts[string(block)]++; counts[string(block)] == 1 {
+			variants = append(variants, block)
+		}
+	}
+	slices.SortStableFunc(variants, func(left, right []byte) int { return counts[string(right)] - counts[string(left)] })
+	return variants
+}
+
+// readBestRecords returns intact records from offset on, from one of copies or else combined from all.
+// Without a record, isEnd reports whether every copy ends at offset.
+func readBestRecords(ctx context.Context, copies []Copy, id ID, offset uint64) (records []byte, isEnd bool, err error) {
+	var damaged [][]byte
+	for _, source := range copies {
+		data, err := source.Read(ctx, id, offset, readSize)
+		if size := measureIntactPrefix(id, offset, data); err != nil || size > 0 {
+			return data[:size], false, err
+		}
+		if len(data) > 0 {
+			damaged = append(damaged, data)
+		}
+	}
+	return combineBlocks(id, offset, damaged), len(damaged) == 0, nil
+}
+
+// hasConflict reports whether writing data at offset would, or might, change an intact record of this disk.
+func (s *Store) hasConflict(ctx context.Context, id ID, offset uint64, data []byte) (bool, error) {
+	// After a rebuild, a peer may have the records of another generation.
+	if s.GetInventory().ForkID != 0 && s.isUnreadable(id, offset, len(data)) {
+		return true, nil
+	}
+	// The records that overlap the range can start before it and end after it.
+	start := int(min(offset, maxRecordSize))
+	first, end := offset-uint64(start), start+len(data)
+	local, err := s.readAllBytes(ctx, id, first, end+maxRecordSize)
+	for index, payload := range iterateIntactRecords(id, first, local) {
+		low, high := max(index, start), min(index+recordHeaderSize+len(payload), end)
+		if low < high && !bytes.Equal(local[low:high], data[low-start:high-start]) {
+			return true, nil
+		}
+	}
+	return false, err
+}

@@ -1,0 +1,234 @@
+package segment
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A gateway that was ahead of a recovered group keeps records of the superseded history in its files and its ID index.
+// Their checksums are valid, so only a running hash can refute them, and a salvage has none. The gateway therefore
+// records which segments may be affected, before it follows the new history.
+
+const divergenceName = rootName + "/divergence"
+
+// divergence says where a disk may have records of a superseded history. It is stored as an Inventory.
+type divergence struct {
+	// forkID is the fork for which the record was last extended.
+	forkID uint64
+	// An archive segment is common to both histories up to its last settlement of a round up to commonThrough.
+	commonThrough network.Round
+	// segments holds an archive segment until its whole file is verified, and a round until it expires.
+	segments Rounds
+}
+
+// divergenceFile holds a divergence. The store's syncMutex serializes its writers.
+type divergenceFile struct {
+	directory *datadir.Directory
+	current   atomic.Pointer[divergence]
+}
+
+func (f *divergenceFile) get() divergence { return *f.current.Load() }
+
+func (f *divergenceFile) load() error {
+	f.current.Store(&divergence{})
+	data, err := f.directory.ReadFileAtStart(divergenceName)
+	if err != nil {
+		return err
+	}
+	stored, err := ParseInventory(data)
+	if err != nil {
+		return errors.Join(datadir.ErrCorrupt, err)
+	}
+	f.current.Store(&divergence{stored.ForkID, stored.SettledThrough, stored.Missing})
+	return nil
+}
+
+func (f *divergenceFile) save(next divergence) error {
+	stored := Inventory{ForkID: next.forkID, SettledThrough: next.commonThrough, Missing: next.segments}
+	if err := f.directory.WriteFile(divergenceName, stored.Encode()); err != nil {
+		return err
+	}
+	f.current.Store(&next)
+	return nil
+}
+
+// loadDivergence assumes that every segment may differ if the file is damaged, or absent after a recovery.
+// It writes nothing, so that a gateway starts on a full disk.
+func (s *Store) loadDivergence() error {
+	s.divergence.directory = s.directory
+	switch err := s.divergence.load(); {
+	case errors.Is(err, datadir.ErrNotFound) && s.held.ForkID == 0:
+		return nil
+	case !datadir.IsLost(err):
+		return err
+	}
+	segments, err := s.listSegments(func(ID) bool { return true })
+	s.divergence.current.Store(&divergence{forkID: s.held.ForkID, segments: segments})
+	return err
+}
+
+// listSegments returns the selected ones among the segments that have a file.
+func (s *Store) listSegments(isSelected func(ID) bool) (Rounds, error) {
+	var segments Rounds
+	for kind, subdirectory := range map[Kind]string{KindBids: bidsDirectory, KindArchive: archiveDirectory} {
+		rounds, err := s.listRounds(subdirectory)
+		if err != nil {
+			return Rounds{}, err
+		}
+		var selected []roundset.Set
+		for _, round := range rounds {
+			if id := (ID{kind, round}); round > 0 && isSelected(id) {
+				selected = append(selected, roundset.Set{id.GetRounds()})
+			}
+		}
+		*segments.getSet(kind) = roundset.FindCovered(selected, 1)
+	}
+	return segments, nil
+}
+
+// recordDivergence must precede the Sync of an inventory that follows forkID. It requires syncMutex.
+func (s *Store) recordDivergence(forkID uint64, commonThrough network.Round, mayDiffer func(ID) bool) error {
+	added, err := s.listSegments(mayDiffer)
+	if err != nil {
+		return err
+	}
+	earlier := s.divergence.get()
+	if len(earlier.segments.Archive) > 0 {
+		commonThrough = min(commonThrough, earlier.commonThrough)
+	}
+	return s.divergence.save(divergence{
+		forkID, commonThrough, Rounds{added.Bids.Union(earlier.segments.Bids), added.Archive.Union(earlier.segments.Archive)},
+	})
+}
+
+// pruneDivergence removes the archive segments that are verified and synced, and the rounds once all have expired.
+// It requires syncMutex.
+func (s *Store) pruneDivergence() error {
+	next, hasChanged := s.divergence.get(), false
+	if bids := next.segments.Bids; len(bids) > 0 {
+		if view := s.getSegmentView(ID{}); view.Fork.ID == next.forkID && bids.GetHighest() <= view.ExpiredThrough {
+			next.segments.Bids, hasChanged = nil, true
+		}
+	}
+	for id := range (Rounds{Archive: next.segments.Archive}).All() {
+		view := s.getSegmentView(id)
+		isVerified := view.Fork.ID == next.forkID && s.GetInventory().hasVerified(view, id)
+		// The running hash covers neither bytes beyond the extent nor an original.
+		if isVerified && !s.mayExceedExtent(id) && len(s.listOriginals(id)) == 0 {
+			next.segments.Archive, hasChanged = next.segments.Archive.Subtract(roundset.Set{id.GetRounds()}), true
+		}
+	}
+	if !hasChanged {
+		return nil
+	}
+	return s.divergence.save(next)
+}
+
+// mayExceedExtent reports whether the file of an archive segment or an unsettled round may continue past the applied state.
+func (s *Store) mayExceedExtent(id ID) bool {
+	info, err := s.directory.FS.Stat(s.directory.Join(id.String()))
+	return !errors.Is(err, datadir.ErrNotFound) && (err != nil || uint64(info.Size()) > s.GetExtent(id).Size)
+}
+
+// measureCurrentSize returns how many bytes at the start of a file a salvage may take for the current history's.
+// That is all of a round's file, because a salvage verifies its bids.
+func (s *Store) measureCurrentSize(ctx context.Context, id ID) (uint64, error) {
+	recorded, view := s.divergence.get(), s.getSegmentView(id)
+	if id.Kind != KindArchive || !recorded.segments.Contains(id) {
+		return math.MaxUint64, nil
+	}
+	s.mutex.Lock()
+	held := s.held
+	s.mutex.Unlock()
+	if held.hasVerified(view, id) {
+		return view.extent.Size, nil
+	}
+	return measureCommonSize(ctx, s.readAllBytes, id, recorded.commonThrough)
+}
+
+// measureCommonSize returns the end of the last intact settlement of a round up to commonThrough in an archive segment.
+// Two histories that share a settlement also share the log, and so the archive, before it.
+func measureCommonSize(ctx context.Context, read RawReader, id ID, commonThrough network.Round) (size uint64, _ error) {
+	// Consecutive reads overlap, so that one of them has each record whole.
+	for offset := uint64(0); id.Round <= commonThrough; offset += readSize - maxRecordSize {
+		data, err := read(ctx, id, offset, readSize)
+		if err != nil {
+			return 0, err
+		}
+		for index, payload := range iterateIntactRecords(id, offset, data) {
+			if found := parseLabel(payload); found.recordType == recordSettlement && found.round <= commonThrough {
+				size = offset + uint64(index+recordHeaderSize+len(payload))
+			}
+		}
+		if len(data) < readSize {
+			break
+		}
+	}
+	return size, nil
+}
+
+// isOfHistory reports whether the copy serves only the records of view's history from the archive segment id.
+func (c Copy) isOfHistory(view segmentView, id ID) bool {
+	// A gateway either applies its own divergence, or must have verified the segment by its running hash.
+	return c.Inventory.ForkID == view.Fork.ID && (!c.HasNoDivergence || view.Fork.ID == 0 || c.Inventory.hasVerified(view, id))
+}
+
+// hasVerified reports whether the disk holds all that view names of the archive segment id, in view's history.
+func (n Inventory) hasVerified(view segmentView, id ID) bool {
+	return n.ForkID == view.Fork.ID && view.extent.Sequence <= n.Sequence && !n.Missing.Contains(id)
+}
+
+// checkOutdatedPeers fails if a peer of view's generation has a record within gaps that is excluded only because of the peer's version.
+// That record may well be the current history's only copy.
+func checkOutdatedPeers(ctx context.Context, view segmentView, id ID, peers []Copy, gaps []gap) error {
+	for _, peer := range peers {
+		if peer.Inventory.ForkID != view.Fork.ID || peer.isOfHistory(view, id) {
+			continue
+		}
+		for _, lost := range gaps {
+			if data, err := readRawRange(ctx, peer.ReadStrictly, id, lost.offset, lost.size); err != nil {
+				return err
+			} else if hasOriginalRecord(id, lost.offset, data) {
+				return ErrOutdatedPeer
+			}
+		}
+	}
+	return nil
+}
+
+// limitToHistory makes the copy's archive segment id end where it may start to differ from the history of view.
+func (c Copy) limitToHistory(ctx context.Context, view segmentView, id ID) (Copy, error) {
+	if c.isOfHistory(view, id) {
+		return c, nil
+	}
+	var commonThrough network.Round
+	// A gateway that has rejoined may have missed several recoveries, unless there was only one.
+	if forkID := c.Inventory.ForkID; view.Fork.ID != 0 && (forkID == view.Fork.PreviousID || forkID == view.Fork.ID && view.Fork.PreviousID == 0) {
+		commonThrough = min(c.Inventory.SettledThrough, view.Fork.SettledThrough)
+	}
+	size, err := measureCommonSize(ctx, c.Read, id, commonThrough)
+	limit := func(read RawReader) RawReader {
+		return func(ctx context.Context, requested ID, offset uint64, maxBytes int) ([]byte, error) {
+			if requested == id {
+				return readBefore(ctx, read, id, offset, maxBytes, size)
+			}
+			return read(ctx, requested, offset, maxBytes)
+		}
+	}
+	c.Read, c.ReadStrictly = limit(c.Read), limit(c.ReadStrictly)
+	return c, err
+}
+
+// readBefore reads as if the segment ended at end.
+func readBefore(ctx context.Context, read RawReader, id ID, offset uint64, maxBytes int, end uint64) ([]byte, error) {
+	if offset >= end {
+		return nil, nil
+	}
+	return read(ctx, id, offset, int(min(uint64(maxBytes), end-offset)))
+}

@@ -1,0 +1,56 @@
+package segment
+
+import (
+	"fmt"
+	"path"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A full disk cannot store the inventory, but can rename an empty file. That file's name therefore records
+// the expiry for which such a disk deletes segments. Without it, their absence looks like damage after a restart.
+
+// expiryMarker is the content of that name.
+type expiryMarker struct {
+	forkID  uint64
+	through network.Round
+}
+
+const expiryMarkerFormat = "expired-%d-%d"
+
+func (m expiryMarker) getName() string {
+	return path.Join(rootName, fmt.Sprintf(expiryMarkerFormat, m.forkID, m.through))
+}
+
+// listExpiryMarkers returns several only if directories were copied into each other.
+func listExpiryMarkers(directory *datadir.Directory) (markers []expiryMarker, err error) {
+	names, err := directory.ListFiles(rootName)
+	for _, name := range names {
+		var marker expiryMarker
+		if _, err := fmt.Sscanf(name, expiryMarkerFormat, &marker.forkID, &marker.through); err == nil && path.Base(marker.getName()) == name {
+			markers = append(markers, marker)
+		}
+	}
+	return markers, err
+}
+
+// writeExpiryMarker creates the marker if there is none, and otherwise renames it if isUpdate is set. It never waits for space.
+func writeExpiryMarker(directory *datadir.Directory, marker expiryMarker, isUpdate bool) error {
+	fileSystem, markerPath := directory.GetNonBlockingFS(), directory.Join(marker.getName())
+	switch markers, err := listExpiryMarkers(directory); {
+	case err != nil:
+		return err
+	case len(markers) == 0:
+		file, err := fileSystem.Create(markerPath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		return file.Close()
+	case isUpdate && markers[0] != marker:
+		return fileSystem.Rename(directory.Join(markers[0].getName()), markerPath)
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package segment
+
+import (
+	"maps"
+	"path"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// A crash can leave a stored state that is older than the expiry of a deleted segment.
+func TestSegmentThatExpiredBeforeACrashIsNotDamage(t *testing.T) {
+	s := openStore(t, vfs.NewMem())
+	require.NoError(t, appendBids(s, 0, 3))
+	require.NoError(t, s.FinalizeRound(proof.BidSet{Round: testRound, BidCount: 3}))
+	storedView := s.view
+	storedView.Extents = maps.Clone(storedView.Extents)
+	s.Expire(testRound)
+	require.NoError(t, s.Sync())
+	require.NoError(t, s.RemoveExpired(t.Context()))
+
+	// The second crash comes before the replay has reached the expiry.
+	for crashIndex := range 2 {
+		var err error
+		s, err = Open(s.directory, s.log)
+		require.NoError(t, err)
+		require.NoError(t, s.Load(storedView))
+		_, err = countBids(s)
+		require.ErrorIs(t, err, ErrIncomplete)
+		require.Zero(t, s.GetDamageCount(), "crash %d", crashIndex)
+		require.NoError(t, s.Sync())
+	}
+	s.Expire(testRound)
+	require.True(t, s.GetMissing().IsEmpty())
+}
+
+func runStore(t *testing.T, s *Store) {
+	var run errgroup.Group
+	run.Go(func() error { return s.Run(t.Context()) })
+	t.Cleanup(func() { require.NoError(t, run.Wait()) })
+}
+
+func requireRoundFiles(t *testing.T, s *Store, expected ...network.Round) {
+	t.Helper()
+	rounds, err := s.listRounds(bidsDirectory)
+	require.NoError(t, err)
+	require.Equal(t, expected, rounds)
+}
+
+func TestExpiryFreesAFullDisk(t *testing.T) {
+	for _, free := range [][2]int64{{0, faultfs.Unlimited}, {faultfs.Unlimited, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := faultfs.NewQuotaFS(vfs.NewMem())
+			s := openStore(t, disk)
+			s.directory.RetryWhileFull(t.Context())
+			require.NoError(t, appendBids(s, 0, 3))
+			require.NoError(t, s.AppendArchive(1, RecordAnchor, nil))
+			require.NoError(t, s.Sync())
+
+			disk.SetFree(free[0], free[1])
+			require.NoError(t, appendBids(s, 3, 5))
+			require.NoError(t, s.FinalizeRound(proof.BidSet{Round: testRound, BidCount: 5}))
+			var sync errgroup.Group
+			sync.Go(s.Sync)
+			synctest.Wait()
+			require.True(t, s.directory.IsFull())
+			s.Expire(testRound)
+			require.NoError(t, s.RemoveExpired(t.Context()))
+			requireRoundFiles(t, s)
+			require.NoError(t, sync.Wait())
+		})
+	}
+}
+
+func TestExpiredSegmentIsDeletedWheneverItAppears(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, vfs.NewMem())
+		runStore(t, s)
+		require.NoError(t, s.FinalizeRound(proof.BidSet{Round: testRound}))
+		s.Expire(testRound)
+		time.Sleep(2 * syncInterval)
+		// A power loss can undo a removal, and an operator can copy old files back.
+		for _, round := range []network.Round{1, testRound + 1} {
+			require.NoError(t, s.directory.WriteFile(GetBidsID(round).String(), nil))
+		}
+		time.Sleep(time.Hour)
+		requireRoundFiles(t, s, testRound+1)
+	})
+}
+
+func TestQuarantinedRoundsExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, vfs.NewMem())
+		require.NoError(t, appendBids(s, 0, 3))
+		require.NoError(t, s.Sync())
+		retainedID := GetBidsID(testRound + 1)
+		require.NoError(t, s.directory.WriteFile(retainedID.String(), nil))
+		require.NoError(t, s.QuarantineDivergedRounds(View{Fork: Fork{ID: 1}}))
+		names, err := s.directory.ListFiles(rootName)
+		require.NoError(t, err)
+		quarantine := path.Join(rootName, names[len(names)-1])
+		// An operator's archive of the directory must not stop the store.
+		require.NoError(t, s.directory.WriteFile(quarantine+".tar", nil))
+
+		runStore(t, s)
+		s.Expire(testRound)
+		time.Sleep(time.Hour)
+		names, err = s.directory.ListFiles(quarantine)
+		require.NoError(t, err)
+		require.Equal(t, []string{path.Base(retainedID.String())}, names)
+	})
+}
+
+// A full disk deletes expired files before its inventory can say so.
+func TestAbsentSegmentOnAFullDiskIsNotReportedAsDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := faultfs.NewQuotaFS(vfs.NewMem())
+		s := openStore(t, disk)
+		s.directory.RetryWhileFull(t.Context())
+		require.NoError(t, appendBids(s, 0, 3))
+		require.NoError(t, s.Sync())
+		require.NoError(t, s.directory.RemoveFile(testID.String()))
+		disk.SetFree(0, 0)
+		var write errgroup.Group
+		write.Go(func() error { return s.directory.WriteFile("log", nil) })
+		synctest.Wait()
+		_, err := countBids(s)
+		disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)
+		require.NoError(t, write.Wait())
+		require.ErrorIs(t, err, ErrIncomplete)
+		require.True(t, s.GetMissing().Contains(testID))
+		require.Zero(t, s.GetDamageCount())
+	})
+}
+
+func TestSegmentThatAFullDiskHasDeletedIsNotDamageAfterAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := faultfs.NewQuotaFS(vfs.NewMem())
+		s := openStore(t, disk)
+		s.directory.RetryWhileFull(t.Context())
+		require.NoError(t, appendBids(s, 0, 3))
+		require.NoError(t, s.FinalizeRound(proof.BidSet{Round: testRound, BidCount: 3}))
+		require.NoError(t, s.Sync())
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		storedView := s.view
+		storedView.Extents = maps.Clone(storedView.Extents)
+
+		disk.SetFree(0, 0)
+		var write errgroup.Group
+		write.Go(func() error { return s.directory.WriteFile("log", nil) })
+		synctest.Wait()
+		s.Expire(testRound)
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)
+		require.NoError(t, write.Wait())
+		requireRoundFiles(t, s)
+
+		damage, err := Verify(s.directory, storedView)
+		require.NoError(t, err)
+		require.Empty(t, damage)
+		s, err = Open(s.directory, s.log)
+		require.NoError(t, err)
+		require.NoError(t, s.Load(storedView))
+		require.Equal(t, network.Round(testRound), s.GetExpiredThrough())
+
+		// A later generation retains the round again.
+		s.StartFork(1, testRound)
+		require.NoError(t, s.Sync())
+		s, err = Open(s.directory, s.log)
+		require.NoError(t, err)
+		require.Zero(t, s.GetExpiredThrough())
+	})
+}

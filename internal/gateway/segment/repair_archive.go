@@ -1,0 +1,83 @@
+package segment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+)
+
+// chunk is whole records of a segment.
+type chunk struct {
+	offset uint64
+	data   []byte
+}
+
+// fillArchive makes an archive segment's file match extent. It writes nothing before the running hash has matched,
+// because a later salvage would keep any record in the file, also one that a peer of another generation has supplied.
+func (s *Store) fillArchive(ctx context.Context, id ID, extent Extent, fetch Fetch) error {
+	preferLocal := func(ctx context.Context, offset uint64, maxBytes int) ([]byte, error) {
+		if data, err := s.ReadChunk(id, offset, min(maxBytes, readSize)); !datadir.IsLost(err) {
+			return data, err
+		}
+		return fetch(ctx, offset, maxBytes)
+	}
+	chunks, err := s.collectChunks(ctx, id, extent, preferLocal)
+	if errors.Is(err, ErrHashMismatch) || s.mayEndInOtherHistory(err, len(chunks) > 0) {
+		if chunks, err = s.collectChunks(ctx, id, extent, s.addLocalRecords(id, fetch)); err != nil {
+			return fmt.Errorf("%w: %w", ErrNotReplaced, err)
+		}
+	}
+	// The local chunks are written too, for the reason given at rewriteRanges.
+	for i := 0; i < len(chunks) && err == nil; i++ {
+		err = s.writeRepaired(id, chunks[i].offset, chunks[i].data)
+	}
+	return err
+}
+
+// collectChunks reads a whole segment from source and verifies it. With an error it returns the chunks before that.
+func (s *Store) collectChunks(ctx context.Context, id ID, extent Extent, source Fetch) (chunks []chunk, _ error) {
+	reader := s.newReader(id)
+	defer reader.close()
+	var verified Extent
+	for verified.Size < extent.Size {
+		offset := verified.Size
+		data, err := fetchRecords(ctx, id, byteRange{offset, extent.Size}, source)
+		if err != nil {
+			return chunks, err
+		}
+		chunks = append(chunks, chunk{offset, data})
+		for _, payload := range iterateIntactRecords(id, offset, data) {
+			if !isOriginal(payload) {
+				if err := s.checkNoOriginalRecord(ctx, id, verified.Size, recordHeaderSize+len(payload)); err != nil {
+					return chunks, err
+				}
+			}
+			reader.addRecord(&verified, payload)
+		}
+	}
+	if verified.RunningHash != extent.RunningHash {
+		return chunks, ErrHashMismatch
+	}
+	return chunks, nil
+}
+
+// checkNoOriginalRecord refuses a substitute for a range in which this disk has a committed record, perhaps the only copy.
+// The substitute matches the running hash only through its mask. A salvage merges the two.
+func (s *Store) checkNoOriginalRecord(ctx context.Context, id ID, offset uint64, size int) error {
+	local, err := s.ReadRaw(ctx, id, offset, size)
+	if hasOriginalRecord(id, offset, local) {
+		return fmt.Errorf("a substitute at offset %d would replace an intact record: %w", offset, ErrHashMismatch)
+	}
+	return err
+}
+
+func hasOriginalRecord(id ID, offset uint64, data []byte) bool {
+	for _, payload := range iterateIntactRecords(id, offset, data) {
+		if isOriginal(payload) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,117 @@
+package segment
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+)
+
+const (
+	// The scrub reads 3 TB in four days, for under 1% of a core.
+	scrubBytesPerSecond = 8 << 20
+	// A small file counts as this many bytes, which bounds the seeks.
+	minScrubCharge = 128 << 10
+	// The first pass starts soon, because damage often comes with a restart.
+	firstScrubDelay = 10 * time.Second
+	scrubPause      = 10 * time.Minute
+)
+
+// verifyView reads every retained segment of view, except those in skipped, until report returns false.
+// The order is random, so that restarts starve no part of the history.
+func (s *Store) verifyView(view View, skipped Rounds, report func(id ID, size uint64, err error) bool) {
+	verifyBids := func(id ID, extent Extent) bool {
+		return skipped.Contains(id) || view.checkRetained(id) != nil || report(id, extent.Size, s.verifySegment(id, extent, nil))
+	}
+	for id, extent := range view.Extents {
+		rounds := map[ID]Extent{id: extent}
+		if id.Kind == KindArchive && !skipped.Contains(id) {
+			var err error
+			if rounds, err = s.readSettledExtents(id, extent); !report(id, extent.Size, err) {
+				return
+			}
+		}
+		for id, extent := range rounds {
+			if !view.Discarded.Contains(id.Round) && !verifyBids(id, extent) {
+				return
+			}
+		}
+	}
+}
+
+// scrubSegments marks the damaged ones among the segments of the current view, until proceed returns false.
+// Without includesArchive it reads only the unsettled rounds. It returns the first error that does not show damage.
+func (s *Store) scrubSegments(includesArchive bool, proceed func(size uint64) bool) (failure error) {
+	s.mutex.Lock()
+	view, missing, generation := s.view, s.held.Missing, s.generation
+	view.Extents = maps.Clone(view.Extents)
+	s.mutex.Unlock()
+	maps.DeleteFunc(view.Extents, func(id ID, _ Extent) bool { return id.Kind == KindArchive && !includesArchive })
+	s.verifyView(view, missing, func(id ID, size uint64, err error) bool {
+		if s.getSegmentView(id).generation != generation {
+			return false
+		}
+		if datadir.IsLost(err) {
+			_ = s.markDamaged(id, err) // It fails only if the round has expired since the pass started.
+		} else {
+			failure = cmp.Or(failure, err)
+		}
+		return proceed(size)
+	})
+	return failure
+}
+
+// ScrubUnsettledRounds adds the unsettled rounds with latent damage to GetMissing.
+func (s *Store) ScrubUnsettledRounds(ctx context.Context) error {
+	return cmp.Or(s.scrubSegments(false, func(uint64) bool { return ctx.Err() == nil }), ctx.Err())
+}
+
+// ScrubHistory adds the segments with latent damage to GetMissing, as far as it gets at full speed before ctx ends.
+func (s *Store) ScrubHistory(ctx context.Context) error {
+	return s.scrubSegments(true, func(uint64) bool { return ctx.Err() == nil })
+}
+
+// runScrub finds latent damage while the other gateways still have a good copy.
+func (s *Store) runScrub(ctx context.Context) error {
+	for pause := firstScrubDelay; wakeup.Sleep(ctx, pause); pause = scrubPause {
+		err := s.scrubSegments(true, func(size uint64) bool {
+			return wakeup.Sleep(ctx, time.Duration(max(size, minScrubCharge))*(time.Second/scrubBytesPerSecond))
+		})
+		if err != nil {
+			s.log.Warn("segment not scrubbed", "error", err)
+		}
+	}
+	return nil
+}
+
+// Verify reads the whole history of a stopped gateway whose stored state has view.
+// Neither a torn write beyond that state nor a segment that awaits its backfill is damage.
+func Verify(directory *datadir.Directory, view View) ([]datadir.Damage, error) {
+	findings, failure := idindex.Verify(directory)
+	damagedSets, err := datadir.VerifyFiles(directory, salvagedBidSetsDirectory)
+	findings, failure = append(findings, damagedSets...), cmp.Or(failure, err)
+	record := func(name string, err error) bool {
+		if datadir.IsLost(err) {
+			findings = append(findings, datadir.NewDamage(name, err))
+		} else {
+			failure = cmp.Or(failure, err)
+		}
+		return failure == nil
+	}
+	var skipped Rounds
+	if stored, err := readInventoryFile(directory); err == nil {
+		skipped, view.ExpiredThrough = stored.inventory.FindMissing(view), max(view.ExpiredThrough, stored.expiredThrough)
+	} else if view.Sequence > 0 || !errors.Is(err, datadir.ErrNotFound) {
+		record(inventoryName, err)
+	}
+	s := &Store{directory: directory}
+	s.verifyView(view, skipped, func(id ID, _ uint64, err error) bool { return record(id.String(), err) })
+	slices.SortFunc(findings, func(left, right datadir.Damage) int { return cmp.Compare(left.File, right.File) })
+	return findings, failure
+}
