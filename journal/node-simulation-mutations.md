@@ -85,5 +85,5 @@ But three of the 12 failed unmutated, and two mutated runs reported `late_opened
 ## What the additions found in unmutated code
 
 - [An old trigger with the age 0](bugs/bids-sent-after-their-key.md#an-old-trigger-with-the-age-0) made the SDK send bids after their key. Its seed passed with the fix.
-- After the loss of a registry majority, `GetAssignment` answered the final `out_of_range` for a round whose assignment a client had seen, in 2 of 24 seeds. Its probe counted registry nodes that were not current.
+- After the loss of a registry majority, `GetAssignment` answered the final `out_of_range` for a round whose assignment a client had seen, in 2 of 24 seeds. Its probe [counted registry nodes that were not current](bugs/restored-registry-denied-rounds.md).
   For the counts above, `assignment_denied` ignored denials during such a loss.

@@ -100,7 +100,11 @@ func (c *clock) answerProbe(from network.Identity, payload []byte) {
 	if err != nil || c.isFenced(from) {
 		return
 	}
-	answer, ok := trigger.Answer{Probe: probe, AssignmentCount: max(c.getAssignmentCount(), c.follower.GetEntryCount())}, false
+	answer, ok := trigger.Answer{Probe: probe, AssignmentCount: trigger.UnknownAssignmentCount}, false
+	// A peer of wire level 4 would wait forever for that many assignments.
+	if c.follower.IsAuthoritative() || registrysync.IsOutdatedPeer(c.runtime.Mesh, from) {
+		answer.AssignmentCount = max(c.getAssignmentCount(), c.follower.GetEntryCount())
+	}
 	c.useTicker(func(chain *network.Chain, now trigger.Reading) {
 		answer.RosterVersion = chain.GetLatestRoster().Version
 		answer.Round, ok = c.ticker.AnswerProbe(now)

@@ -159,20 +159,21 @@ func (c ConfirmedSchedule) GetEntry(round network.Round) (*network.ScheduleEntry
 // FetchEntry is GetEntry, but waits for an unavailable entry, and up to lookupTimeout for its confirmation.
 func (c ConfirmedSchedule) FetchEntry(ctx context.Context, round network.Round) (*network.ScheduleEntry, error) {
 	entry, err := c.follower.FetchEntry(ctx, round)
-	if err := c.waitUntil(ctx, func() bool { return !c.isUnconfirmed(round) }); err != nil {
-		return nil, fmt.Errorf("assignment of round %d: %w", round, err)
+	if err := c.waitForRound(ctx, round); err != nil {
+		return nil, err
 	}
 	return entry, err
 }
 
-// SyncSchedule returns once every entry that any node held at the call is confirmed at this one.
-func (c ConfirmedSchedule) SyncSchedule(ctx context.Context) error {
-	if err := c.follower.SyncSchedule(ctx); err != nil {
-		return err
-	}
-	_, last := c.follower.GetScheduledRange()
-	if err := c.waitUntil(ctx, func() bool { return !c.isUnconfirmed(last) }); err != nil {
-		return fmt.Errorf("assignment of round %d: %w", last, err)
+// waitForRound fails if round has an assignment that is not confirmed within lookupTimeout.
+func (c ConfirmedSchedule) waitForRound(ctx context.Context, round network.Round) error {
+	if err := c.waitUntil(ctx, func() bool { return !c.isUnconfirmed(round) }); err != nil {
+		return fmt.Errorf("assignment of round %d: %w", round, err)
 	}
 	return nil
+}
+
+// SyncSchedule is Follower.SyncSchedule.
+func (c ConfirmedSchedule) SyncSchedule(ctx context.Context) error {
+	return c.follower.SyncSchedule(ctx)
 }

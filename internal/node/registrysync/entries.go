@@ -87,19 +87,17 @@ func (f *Follower) lookUpEntry(round network.Round) (*network.ScheduleEntry, err
 	return entry, nil
 }
 
-// SyncSchedule returns once the local schedule holds every entry that any node
-// held when it was called. Concurrent callers share a probe.
+// SyncSchedule returns once this node serves every entry that any node had served at the call.
+// Every denial of a round must follow it. Concurrent callers share a probe.
 func (f *Follower) SyncSchedule(ctx context.Context) error {
-	result, err := f.probes.run(ctx)
+	assignmentCount, err := f.probes.probeCurrentMajority(ctx)
 	if err != nil {
 		return err
 	}
-	for current := f.view.Load(); current.getEntryCount() < result.AssignmentCount; current = f.view.Load() {
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait for schedule entry %d: %w", result.AssignmentCount-1, ctx.Err())
-		case <-current.replaced:
-		}
+	if !f.waitForProgress(ctx, func() bool { return f.GetEntryCount() >= assignmentCount }) {
+		return fmt.Errorf("wait for schedule entry %d: %w", assignmentCount-1, ctx.Err())
 	}
-	return nil
+	// A history that a restore has lost can have more entries than the confirmed one, and yet end earlier.
+	_, last := f.GetScheduledRange()
+	return f.GetConfirmedSchedule().waitForRound(ctx, last)
 }

@@ -2,6 +2,7 @@ package registrysync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -24,6 +25,9 @@ const (
 	// maxBatchCount bounds the probes in flight. Further callers share the unsent batch.
 	maxBatchCount = 1024
 )
+
+// ErrRegistryNotCurrent marks a denial that must wait, because the registry's disks may be old copies.
+var ErrRegistryNotCurrent = errors.New("no registry majority has read the keypers since its start; check the keypers and their links to the registry")
 
 // probeBatch is the callers that share one probe.
 type probeBatch struct {
@@ -64,14 +68,36 @@ func newProbes(f *Follower) *probes {
 // flight, and fails only when ctx ends.
 func (f *Follower) Probe(ctx context.Context) (network.Round, error) {
 	triggered := f.getTriggeredRound()
-	result, err := f.probes.run(ctx)
+	batch, err := f.probes.run(ctx)
 	if err != nil {
 		return 0, err
 	}
-	return max(result.Round, triggered), nil
+	return max(batch.result.Round, triggered), nil
 }
 
-func (p *probes) run(ctx context.Context) (trigger.Result, error) {
+// probeCurrentMajority returns an upper bound of the assignments that any node had served at the call. This node then has
+// every roster that was confirmed by that time. Only current registry nodes count, because a restored one understates both.
+func (p *probes) probeCurrentMajority(ctx context.Context) (assignmentCount uint64, err error) {
+	batch, err := p.run(ctx)
+	if err != nil {
+		return 0, err
+	}
+	result, ok := batch.result, true
+	if result.AssignmentCount == trigger.UnknownAssignmentCount && wakeup.Sleep(ctx, HedgeDelay) {
+		// The batch has only the fastest majority's answers.
+		roster := p.follower.GetChain().GetLatestRoster()
+		p.mutex.Lock()
+		result, ok = p.prober.GetResult(roster, batch.sequence)
+		p.mutex.Unlock()
+	}
+	if !ok || result.AssignmentCount == trigger.UnknownAssignmentCount {
+		return 0, ErrRegistryNotCurrent
+	}
+	return result.AssignmentCount, nil
+}
+
+// run returns the caller's batch once that is done.
+func (p *probes) run(ctx context.Context) (*probeBatch, error) {
 	p.mutex.Lock()
 	isNew := p.unsent == nil
 	if isNew {
@@ -85,9 +111,9 @@ func (p *probes) run(ctx context.Context) (trigger.Result, error) {
 	p.mutex.Unlock()
 	select {
 	case <-batch.done:
-		return batch.result, nil
+		return batch, nil
 	case <-ctx.Done():
-		return trigger.Result{}, fmt.Errorf("no registry majority answered the probe: %w", ctx.Err())
+		return nil, fmt.Errorf("no registry majority answered the probe: %w", ctx.Err())
 	}
 }
 

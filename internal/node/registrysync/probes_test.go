@@ -38,8 +38,9 @@ func TestCallerNeverJoinsAProbeThatWasAlreadySent(t *testing.T) {
 	startCaller := func() <-chan network.Round {
 		ctx, dueRound := observedContext{t.Context(), make(chan struct{})}, make(chan network.Round, 1)
 		go func() {
-			result, _ := probes.run(ctx) // It fails only when the test has ended.
-			dueRound <- result.Round
+			if batch, err := probes.run(ctx); err == nil { // It fails only when the test has ended.
+				dueRound <- batch.result.Round
+			}
 		}()
 		<-ctx.isWaiting
 		return dueRound

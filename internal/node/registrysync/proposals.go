@@ -24,6 +24,12 @@ const (
 	ConfirmingWireLevel = 5
 )
 
+// IsOutdatedPeer reports whether peer is connected with a wire level below ConfirmingWireLevel.
+func IsOutdatedPeer(mesh *transport.Mesh, peer network.Identity) bool {
+	level := mesh.GetWireLevel(peer)
+	return level > 0 && level < ConfirmingWireLevel
+}
+
 // proposalCopies holds the pending roster proposals outside the registry's log. A keyper has a file for each.
 type proposalCopies struct {
 	store    *store
@@ -142,7 +148,7 @@ func (p *proposalCopies) serveFetch(_ context.Context, _ network.Identity, encod
 // fetchFrom merges the proposals of peer. Each takes a call, because all of them may exceed a message.
 func (p *proposalCopies) fetchFrom(ctx context.Context, peer network.Identity) error {
 	mesh, request := p.store.config.Mesh, &peerpb.ProposalRequest{}
-	if level := mesh.GetWireLevel(peer); level > 0 && level < ConfirmingWireLevel {
+	if IsOutdatedPeer(mesh, peer) {
 		return nil
 	}
 	addKnown := func(proposal *schedule.Proposal) {

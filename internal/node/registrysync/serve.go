@@ -95,8 +95,7 @@ func (s scheduleService) GetRosterChanges(
 	if request.Msg.GetRequireCurrent() && s.follower.GetChain().GetLatestRoster().Version <= version {
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
-		// A registry node's answer counts only if it knows no later roster than this node.
-		if _, err := s.follower.Probe(ctx); err != nil {
+		if _, err := s.follower.probes.probeCurrentMajority(ctx); err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm that the roster is current: %w", err))
 		}
 	}
@@ -122,7 +121,8 @@ func (s scheduleService) GetAssignment(
 	defer cancel()
 	// The schedule of a node that is cut off or retired ends early.
 	if _, last := s.follower.GetScheduledRange(); round > last {
-		if err := s.follower.SyncSchedule(ctx); err != nil {
+		err := s.follower.SyncSchedule(ctx)
+		if _, last = s.follower.GetScheduledRange(); err != nil && round > last {
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm that the schedule ends at round %d: %w", last, err))
 		}
 	}

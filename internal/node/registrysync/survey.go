@@ -152,6 +152,10 @@ func (f *Follower) CheckCurrent() error {
 	return ErrNotCurrent
 }
 
+// IsAuthoritative reports whether others may take this registry node's schedule as complete.
+// With the keyper minimum lifted, its operator has decided to trust its disk.
+func (f *Follower) IsAuthoritative() bool { return f.heads.isCurrent.Load() || f.isMinimumLifted() }
+
 // fetchUntilCurrent returns the last response of peer once this node has its newest roster and entry, and its proposals.
 func (f *Follower) fetchUntilCurrent(ctx context.Context, peer network.Identity) (*peerpb.ScheduleUpdate, error) {
 	for {

@@ -3,6 +3,7 @@ package trigger
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -23,9 +24,12 @@ type Answer struct {
 	Round network.Round
 	// RosterVersion is the latest version that the node knows.
 	RosterVersion uint64
-	// AssignmentCount is the number of assignments that the node may have signed.
+	// AssignmentCount is the number of assignments that the node may have signed, or UnknownAssignmentCount.
 	AssignmentCount uint64
 }
+
+// UnknownAssignmentCount is the answer of a node whose disk may be an old copy. Its RosterVersion may be too low as well.
+const UnknownAssignmentCount = math.MaxUint64
 
 const probeSize, answerSize = 16, 40
 
@@ -95,7 +99,7 @@ func (p *Prober) AddAnswer(node network.Identity, answer Answer) {
 type Result struct {
 	// Round is a round above which no trigger existed.
 	Round network.Round
-	// AssignmentCount is not below the number of entries in any node's schedule.
+	// AssignmentCount is not below the number of entries that any node has served. It may be UnknownAssignmentCount.
 	AssignmentCount uint64
 }
 
@@ -103,17 +107,18 @@ type Result struct {
 // majority of roster has answered. An answer under a later roster version does
 // not count, because roster's majority need not intersect that version's.
 func (p *Prober) GetResult(roster *network.Roster, sequence uint64) (result Result, ok bool) {
-	rounds := make([]network.Round, 0, network.MaxRegistries)
+	rounds, counts := make([]network.Round, 0, network.MaxRegistries), make([]uint64, 0, network.MaxRegistries)
 	for _, member := range roster.Registries {
 		if answer, found := p.answers[member.Identity]; found && answer.Sequence >= sequence && answer.RosterVersion <= roster.Version {
-			rounds = append(rounds, answer.Round)
-			result.AssignmentCount = max(result.AssignmentCount, answer.AssignmentCount)
+			rounds, counts = append(rounds, answer.Round), append(counts, answer.AssignmentCount)
 		}
 	}
-	if len(rounds) < roster.GetRegistryMajority() {
+	majority := roster.GetRegistryMajority()
+	if len(rounds) < majority {
 		return Result{}, false
 	}
+	// The highest answer of any majority is a bound, and the lowest majority gives the tightest.
 	slices.Sort(rounds)
-	result.Round = rounds[roster.GetRegistryMajority()-1]
-	return result, true
+	slices.Sort(counts)
+	return Result{Round: rounds[majority-1], AssignmentCount: counts[majority-1]}, true
 }

@@ -100,8 +100,8 @@ func TestProberCountsOnlyAnswersGivenAfterTheProbe(t *testing.T) {
 	addAnswer(2, trigger.Answer{Probe: second, Round: 11})
 	requireResult(first, trigger.Result{Round: 40, AssignmentCount: 2})
 	requireResult(second, trigger.Result{})
-	addAnswer(4, trigger.Answer{Probe: second, Round: 11})
-	requireResult(first, trigger.Result{Round: 11, AssignmentCount: 2})
+	addAnswer(4, trigger.Answer{Probe: second, Round: 11, AssignmentCount: 1})
+	requireResult(first, trigger.Result{Round: 11, AssignmentCount: 1})
 	requireResult(second, trigger.Result{Round: 40, AssignmentCount: 2})
 }
 

@@ -38,8 +38,6 @@ func (s *simulation) watchSchedule() {
 		request := connect.NewRequest(&tuvalov1.GetAssignmentRequest{Round: round})
 		response, err := tuvalov1connect.NewScheduleServiceClient(direct, member.URL).GetAssignment(ctx, request)
 		switch wasServed := expected != nil && round == expected.GetLastRound(); {
-		case err != nil && s.cluster.registry.loss != nil:
-			// An open bug: probes count restored registry nodes that are not current (journal/node-simulation-mutations.md).
 		case wasServed && slices.Contains([]connect.Code{connect.CodeOutOfRange, connect.CodeNotFound}, connect.CodeOf(err)):
 			s.reportViolation("assignment_denied", "%s denied the assignment of round %d after a client had seen it: %v", member.Name, round, err)
 		case err != nil:
