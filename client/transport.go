@@ -97,12 +97,17 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		request = request.Clone(request.Context())
 		request.Header.Set(tuvalov1.AcceptIncompleteHeader, "true")
 	}
-	request = request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: watchConnection}))
+	var watched atomic.Pointer[watchedConn]
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { watched.Store(watchConnection(info.Conn)) }}
+	request = request.WithContext(httptrace.WithClientTrace(request.Context(), trace))
 	applyUploadGate(request)
 	startedAt := time.Now()
 	response, err := transport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusOK {
 		t.backlog.addAnsweredRequest(startedAt, max(request.ContentLength, 0))
+		if conn := watched.Load(); conn != nil {
+			conn.addAnsweredRequest(time.Since(startedAt))
+		}
 	}
 	if err == nil && response.ProtoMajor == 1 {
 		t.usesHTTP1.Store(true)

@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/tls"
 	"net"
-	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +27,8 @@ type uplinkBacklog struct {
 	drainedAt time.Time
 	// congestedUntil is the latest drainedAt of a backlog above maxIgnoredBacklog.
 	congestedUntil time.Time
-	// rate, in bytes per second, is from the latest complete sample.
+	// rate, in bytes per second, is that of the highest sample since resetRate. A lower
+	// sample says nothing about the uplink: the program may be idle, or the nodes slow.
 	rate            float64
 	sampleStart     time.Time
 	sampleByteCount int64
@@ -51,7 +51,7 @@ func (b *uplinkBacklog) addAnsweredRequest(startedAt time.Time, byteCount int64)
 		b.drainedAt = time.Now().Add(time.Duration(float64(time.Until(b.drainedAt)) * max(b.rate, minUplinkRate) / rate))
 		b.congestedUntil = b.drainedAt
 	}
-	b.rate, b.sampleStart, b.sampleByteCount = rate, time.Now(), 0
+	b.rate, b.sampleStart, b.sampleByteCount = max(b.rate, rate), time.Now(), 0
 }
 
 // resetRate assumes the slowest uplink again, because a sudden drop of its rate looks like a dead connection.
@@ -83,10 +83,12 @@ type watchedConn struct {
 	net.Conn
 	backlog  *uplinkBacklog
 	dialedAt time.Time
-	// firstReadOffset and lastReadOffset are durations since dialedAt, or 0 before the first read.
-	firstReadOffset, lastReadOffset atomic.Int64
-	isClosed                        atomic.Bool
-	watching                        sync.Once
+	// lastReadOffset is a duration since dialedAt.
+	lastReadOffset atomic.Int64
+	// roundTripBound is the shortest duration of the handshake or a request, or 0 before the first read.
+	roundTripBound atomic.Int64
+	isClosed       atomic.Bool
+	watching       sync.Once
 
 	// socket is the result of Options.Dial, which Conn wraps.
 	socket            net.Conn
@@ -102,7 +104,7 @@ func (c *watchedConn) Read(buffer []byte) (int, error) {
 	if count > 0 {
 		offset := int64(time.Since(c.dialedAt))
 		c.lastReadOffset.Store(offset)
-		c.firstReadOffset.CompareAndSwap(0, offset)
+		c.roundTripBound.CompareAndSwap(0, offset)
 	}
 	return count, err
 }
@@ -119,15 +121,22 @@ func (c *watchedConn) Close() error {
 	return c.Conn.Close()
 }
 
+// addAnsweredRequest lowers roundTripBound, because the handshake may have met a paused node or a lost packet.
+func (c *watchedConn) addAnsweredRequest(duration time.Duration) {
+	if bound := c.roundTripBound.Load(); duration > 0 && int64(duration) < bound {
+		c.roundTripBound.CompareAndSwap(bound, int64(duration))
+	}
+}
+
 // checkSilence closes the connection if the answer to its ping is overdue, and otherwise schedules the next check.
 func (c *watchedConn) checkSilence() {
 	if c.isClosed.Load() {
 		return
 	}
 	delay := pingInterval
-	if handshake := time.Duration(c.firstReadOffset.Load()); handshake > 0 {
+	if roundTrip := time.Duration(c.roundTripBound.Load()); roundTrip > 0 {
 		pingedAt := c.dialedAt.Add(time.Duration(c.lastReadOffset.Load()) + pingInterval)
-		delay = time.Until(pingedAt) + max(minPingTimeout, 3*handshake) + c.backlog.getDelay(pingedAt)
+		delay = time.Until(pingedAt) + max(minPingTimeout, 3*roundTrip) + c.backlog.getDelay(pingedAt)
 	}
 	if delay <= 0 {
 		c.backlog.resetRate()
@@ -137,11 +146,14 @@ func (c *watchedConn) checkSilence() {
 	time.AfterFunc(min(delay, minPingTimeout), c.checkSilence)
 }
 
-// watchConnection starts the checks of a connection that uses HTTP/2. With HTTP/1.1 a long poll is silent.
-func watchConnection(info httptrace.GotConnInfo) {
-	if watched, isHTTP2 := unwrapConnection(info.Conn); watched != nil && isHTTP2 {
-		watched.watching.Do(watched.checkSilence)
+// watchConnection starts the checks of a connection that uses HTTP/2. With HTTP/1.1 a long poll is silent, so it returns nil.
+func watchConnection(conn net.Conn) *watchedConn {
+	watched, isHTTP2 := unwrapConnection(conn)
+	if watched == nil || !isHTTP2 {
+		return nil
 	}
+	watched.watching.Do(watched.checkSilence)
+	return watched
 }
 
 // unwrapConnection returns the connection below the TLS layers of conn, or nil if it is no watchedConn.

@@ -21,7 +21,13 @@ the request started again, so 1 of 6 large bids was stored in 20 s at 256 kbit/s
 A later model found that a trader at 100 bids/s still stalled for 10 s, because its bytes exceeded the assumed 128 kbit/s. The assumed rate is now four times that of the
 requests that were answered within the last sample of a second. It returns to the minimum when a connection is closed for its silence.
 
-It also found that the duplicates counted from the trigger time by the local clock. With a clock 60 s slow, rounds were up to 61 s late again.
+The node simulation then showed 11 s again, after a slow response. Two estimates took a slow node for a slow link, and a test in virtual time gave 11 s for each:
+
+- A second without a quick answer set the assumed rate back to the minimum. Now only a connection that is closed for its silence lowers it.
+  An uplink that has become slower therefore costs one reconnection.
+- One handshake of 4 s set the ping timeout for the connection's life. Now the connection's quickest request bounds it too.
+
+The later model also found that the duplicates counted from the trigger time by the local clock. With a clock 60 s slow, rounds were up to 61 s late again.
 The latest verified release and the latest reported trigger now bound that wait. A client's first round has neither if its clock is slow by under 30 s and it has made no other call.
 
 The TypeScript SDK cannot choose or ping the connections of `fetch`. With four dropped idle connections to each gateway, a query, a long poll and a submission all got no answer in 9 s.
@@ -43,9 +49,9 @@ Over HTTP/2, Chromium sends the repetitions on the dropped connection too, and a
 Chromium 156 recovered after 20 s. From another origin, the options `cache`, `keepalive` and `priority` of `fetch` all timed out. `credentials: "include"` got an answer
 only for a request without a preflight, which the SDK's content type needs. It would also require the nodes to accept credentials from every origin.
 In Go, a submission that a proxy has lost at every gateway waits for the 10 s of an attempt.
-After a burst far above its recent rate, or while its answers take over a second, a Go client cannot tell a dead connection from a queue for up to 11 s.
+After a burst far above its highest rate, a Go client cannot tell a dead connection from a queue for up to 11 s.
 
 ## Tests
 
-`client.TestCallLeavesSilentlyDroppedConnections`, `client.TestBusyClientLeavesASilentlyDroppedConnection`, `client.TestPingTimeoutAllowsForASlowLink` and `client.TestOpeningRepeatsRequestsThatAProxyHasLost`, `client.TestOpeningRepeatsLostRequestsDespiteASlowClock`,
+`client.TestCallLeavesSilentlyDroppedConnections`, `client.TestBusyClientLeavesASilentlyDroppedConnection`, `client.TestPingTimeoutAllowsForASlowLink`, `client.TestEarlierDelayDoesNotExtendThePingTimeout`, `client.TestOpeningRepeatsRequestsThatAProxyHasLost`, `client.TestOpeningRepeatsLostRequestsDespiteASlowClock`,
 and the TypeScript SDK's `dropped-connections.test.js` and `browser/connections.test.js`.
