@@ -1,27 +1,29 @@
 // Package gateway is the server that stores sealed bids and opens them for the exchange.
 //
-// It connects its subpackages to the node's runtime and serves the public API:
-// admission decides on bids, bidlog replicates them, opening decrypts them,
-// bidtree proves what a round holds, and archive keeps the attestations.
-//
-// Only ExchangeService returns a bid, sealed or opened, and it demands the exchange's token.
+// It only connects its subpackages to each other and to the node's runtime. api serves the clients, and
+// consistency holds back its answers until they are final. admission decides on bids within the limits of
+// intake, bidlog replicates them, cutoff closes their rounds, opening decrypts them, and retention expires them.
+// bidtree proves what a round holds, archive keeps the attestations, and rebuild prepares a recovery.
 package gateway
 
 import (
 	"cmp"
 	"context"
-	"errors"
-	"sync"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/api"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/cutoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/drandapi"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/intake"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/rebuild"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/retention"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
@@ -29,53 +31,37 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// Defaults of the [gateway] section.
-const (
-	DefaultBidRetention        = 7 * 24 * time.Hour
-	DefaultTraderBidsPerSecond = 200
-)
-
+// gateway holds the parts that the steps of Setup share. No other package gets a pointer to it.
 type gateway struct {
-	retention *replicaadmin.Setting
 	runtime   *node.Runtime
+	retention *replicaadmin.Setting
 	follower  *registrysync.Follower
 	releaser  *releasedriver.Releaser
 	group     *replication.Group
 	witness   *witness.Client
 	store     *segment.Store
+	history   *repair.Repairer
 	log       *bidlog.Log
 	trees     *bidtree.Cache
+	barrier   *consistency.Barrier
+	clock     *cutoff.Clock
+	anchors   *anchoring.Service
 	admitter  *admission.Admitter
 	opener    *opening.Service
-	proofs    proofSource
-	announcer *announcer
-	cutoff    *cutoffClock
-	anchors   *anchoring.Service
-	metrics   *metrics
-	audit     auditLog
-	responses responseLimits
-
-	registryConfirmation, logConfirmation *confirmation
-
-	// copiedCredentials holds the credential.ID of each revocation that this gateway has copied to the registry.
-	copiedCredentials sync.Map
 }
 
 // Setup makes nodeRuntime a gateway.
 func Setup(nodeRuntime *node.Runtime) (err error) {
-	g := &gateway{runtime: nodeRuntime, audit: auditLog{nodeRuntime.Log}, retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
-	g.responses = newResponseLimits()
+	g := &gateway{runtime: nodeRuntime, retention: retention.NewSetting(nodeRuntime.Config.Gateway)}
 	reserveSpace(nodeRuntime)
 	if g.follower, err = registrysync.New(registrysync.NewConfig(nodeRuntime)); err != nil {
 		return err
 	}
 	if assignment := g.findMarketAssignment(); assignment == nil {
-		nodeRuntime.Public.HandleFunc("/", refuseWithoutMarket)
+		nodeRuntime.Public.HandleFunc("/", api.RefuseWithoutMarket)
 		changes := g.follower.Subscribe()
 		nodeRuntime.Go("market assignment", func(ctx context.Context) error { return g.waitForMarket(ctx, changes) })
 		return nil
@@ -91,64 +77,32 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	if err := g.openLog(); err != nil {
 		return err
 	}
-	config, chain, meter := nodeRuntime.Config.Gateway, nodeRuntime.Chain, nodeRuntime.Env.CPU
 	tuneRuntime()
-	g.connectPeerLookups()
+	g.witness = witness.NewClient(nodeRuntime, g.follower, g.group, witness.Log{
+		GetClosedRound:   func() network.Round { return g.log.GetProgress().ClosedThrough },
+		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
+		ListRevocations:  g.listRevocations,
+	})
 	g.trees = bidtree.NewCache(g.log)
-	g.announcer = &announcer{gateway: g}
-	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group, g.witness)
-	g.admitter = admission.New(admission.Config{
-		Chain: chain, Log: g.log, Schedule: g.follower.GetConfirmedSchedule(), DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
-		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace,
-		CPU:      meter, CoreCount: meter.ReserveCores(),
-		IsRetiring: g.isRetiring, ReserveRounds: g.witness.ReserveRounds,
-		GetTiming: g.getAdmissionTiming,
-	})
-	g.opener = opening.NewService(opening.Config{
-		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
-		Period: chain.Genesis.GetPeriod(), WorkerCount: meter.ReserveCores(), Logger: nodeRuntime.Log,
-		ReadCPUTime: meter.ReadProcessTime, WaitFinal: g.announcer.waitClosed,
-	})
-	g.proofs = g.newProofSource()
-	g.metrics = newMetrics(g)
-	g.reportLastBidRound()
-	g.reportIntake()
-
-	triggers := g.follower.Subscribe()
-	nodeRuntime.Go("closing", func(ctx context.Context) error { return g.runCloser(ctx, triggers) })
-	nodeRuntime.Go("repeated offers", func(ctx context.Context) error {
-		return g.anchors.RunRepeatedOffers(ctx, g.cutoff.findLastOfferedRound)
-	})
-	nodeRuntime.Go("announcements", g.announcer.run)
-	nodeRuntime.Go("retention", g.runRetention)
-	nodeRuntime.Go("opening", g.opener.Run)
-	nodeRuntime.Go("admission", g.admitter.Run)
-
-	g.startConfirmations()
-	guard, strict := g.newCallGuard(), protolimit.StrictHandlerOption
-	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions, guard))
-	nodeRuntime.Public.Handle(tuvalov1connect.NewProofServiceHandler(proofService{g}, node.HandlerOptions))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, strict, guard)))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewCredentialServiceHandler(credentialService{g}, node.HandlerOptions, strict, guard)))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, guard)))
-	nodeRuntime.Public.Handle(tuvalov1connect.NewGenerationServiceHandler(grantService{g}, node.HandlerOptions))
-	nodeRuntime.Public.Handle(peerpbconnect.NewGrantServiceHandler(grantService{g}, node.HandlerOptions))
-	if config.ServeDrand {
-		buildIndex := drandapi.Register(nodeRuntime.Public, drandapi.Config{
-			Self: nodeRuntime.Self, Schedule: g.follower.GetConfirmedSchedule(), Releases: g.releaser, Now: nodeRuntime.Env.Now,
-		})
-		nodeRuntime.Go("drand chain index", buildIndex)
-	} else {
-		drandapi.RegisterRefusal(nodeRuntime.Public)
-	}
-	reportPairingKernel(nodeRuntime)
-	g.registerLivePage()
+	g.barrier = consistency.NewBarrier(g.follower, g.group, g.log, g.witness)
+	g.clock = cutoff.StartClock(nodeRuntime, g.follower, g.log)
+	g.anchors = anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group, g.witness)
+	g.registerRecovery()
+	g.connectPeerLookups()
+	g.startAdmission()
+	g.startClosing()
+	g.startOpening()
+	g.startRetention()
+	g.reportHistory()
+	g.registerMetrics()
+	g.registerAPI()
+	g.barrier.Start(nodeRuntime)
 	return nil
 }
 
 func (g *gateway) openLog() (err error) {
 	nodeRuntime, machine := g.runtime, bidlog.NewMachine(g.store)
-	history := repair.New(repair.Config{
+	g.history = repair.New(repair.Config{
 		Self: nodeRuntime.Self, Genesis: nodeRuntime.Chain.Genesis, Store: g.store,
 		Mesh: nodeRuntime.Mesh, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
@@ -157,10 +111,10 @@ func (g *gateway) openLog() (err error) {
 		Name:     "gateway", Directory: nodeRuntime.Data, Mesh: nodeRuntime.Mesh, Self: nodeRuntime.Self,
 		InitialMembers: replicaadmin.ListMembers(nodeRuntime.Chain, nodeRuntime.Chain.GetFoundingRoster(), network.RoleGateway),
 		Bootstrap:      nodeRuntime.Config.Bootstrap,
-		IsReproducible: g.closesTriggeredRounds,
+		IsReproducible: func(command []byte) bool { return cutoff.ClosesTriggeredRounds(g.follower, command) },
 		// An enrolment in an idle market must not move the leader away from the traders.
 		IsBackground: func(command []byte) bool { return !bidlog.StoresBids(command) },
-		Machine:      machine, History: history, MaxFormat: replication.CurrentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
+		Machine:      machine, History: g.history, MaxFormat: replication.CurrentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
 	if err != nil {
 		return err
@@ -168,25 +122,88 @@ func (g *gateway) openLog() (err error) {
 	g.log = bidlog.NewLog(machine, replication.CaughtUpGroup{Group: g.group})
 	nodeRuntime.OnClose(g.group.Close)
 	g.retention.Register(nodeRuntime, g.follower, g.group)
-	history.Connect(g.group)
-	nodeRuntime.Go("backfill", history.Run)
+	g.history.Connect(g.group)
+	nodeRuntime.Go("backfill", g.history.Run)
 	nodeRuntime.Go("bid log", g.group.Run)
 	replicaadmin.Register(nodeRuntime, g.follower, g.group)
-	g.registerRecovery(history, bidlog.NewLog(machine, g.group))
 	return nil
 }
 
-// findRosterVersion returns the latest roster version that lists this gateway, which its signatures name.
-func (g *gateway) findRosterVersion() (uint64, error) {
-	chain := g.follower.GetChain()
-	for version := chain.GetLatestRoster().Version + 1; version > 0; version-- {
-		roster, err := chain.GetRoster(version - 1)
-		if err != nil {
-			return 0, err
-		}
-		if _, found := chain.FindMember(roster, network.RoleGateway, g.runtime.Self); found {
-			return roster.Version, nil
-		}
+func (g *gateway) listRevocations() (witness.Revocations, error) {
+	traders, err := g.log.ListRevokedTraders()
+	return witness.Revocations{Traders: traders, Credentials: g.log.ListRevokedCredentials()}, err
+}
+
+func (g *gateway) registerRecovery() {
+	rebuilder := &rebuild.Rebuilder{
+		Group: g.group, Log: g.log, Survivor: g.log.WithGroup(g.group), Store: g.store, History: g.history, Anchors: g.anchors,
+		Witness: g.witness, Follower: g.follower, GetRegistryTime: g.clock.GetTime, Logger: g.runtime.Log,
 	}
-	return 0, errors.New("this gateway is in no known roster")
+	g.runtime.OnStatus(rebuilder.FillStatus)
+	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder, g.witness)
+}
+
+func (g *gateway) startAdmission() {
+	timing := intake.TimingSource{Clock: g.clock, Group: g.group, Log: g.log}
+	space := intake.StartSpaceMonitor(g.runtime, intake.SpaceConfig{
+		Retention: time.Duration(g.retention.Value), MeasureUsage: g.store.MeasureUsage, Follower: g.follower, Group: g.group, Log: g.log,
+	})
+	g.admitter = admission.New(admission.Config{
+		Chain: g.runtime.Chain, Log: g.log, Schedule: g.follower.GetConfirmedSchedule(),
+		DefaultBidsPerSecond: cmp.Or(g.runtime.Config.Gateway.TraderBidsPerSecond, admission.DefaultTraderBidsPerSecond),
+		CPU:                  g.runtime.Env.CPU, CoreCount: g.runtime.Env.CPU.ReserveCores(),
+		GetSpace: space.GetSpace, GetTiming: timing.GetTiming, ReserveRounds: g.witness.ReserveRounds,
+		IsRetiring: func() bool { return retention.IsRetiring(g.follower.GetChain()) },
+	})
+	g.runtime.Go("admission", g.admitter.Run)
+	intake.StartReporter(g.runtime, timing, g.admitter, g.trees, g.follower.GetChain)
+}
+
+func (g *gateway) startClosing() {
+	closer := &cutoff.Closer{
+		Clock: g.clock, Log: g.log, Group: g.group, Follower: g.follower, Logger: g.runtime.Log,
+		FindServedThrough: g.releaser.FindServedThrough, BeforeClose: g.anchors.ObserveOpenRounds,
+		IsShedding: func() bool { return g.admitter.GetIntake().IsShedding },
+	}
+	triggers := g.follower.Subscribe()
+	g.runtime.Go("closing", func(ctx context.Context) error { return closer.Run(ctx, triggers) })
+	g.runtime.Go("repeated offers", func(ctx context.Context) error {
+		return g.anchors.RunRepeatedOffers(ctx, g.clock.FindLastOfferedRound)
+	})
+}
+
+func (g *gateway) startOpening() {
+	chain, meter := g.runtime.Chain, g.runtime.Env.CPU
+	g.opener = opening.NewService(opening.Config{
+		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
+		Period: chain.Genesis.GetPeriod(), WorkerCount: meter.ReserveCores(), Logger: g.runtime.Log,
+		ReadCPUTime: meter.ReadProcessTime, WaitFinal: g.barrier.WaitClosed,
+	})
+	g.runtime.Go("opening", g.opener.Run)
+	g.runtime.OnStatus(g.fillOpeningStatus)
+	reportPairingKernel(g.runtime)
+}
+
+func (g *gateway) startRetention() {
+	expirer := &retention.Expirer{
+		Setting: g.retention, Period: g.runtime.Chain.Genesis.GetPeriod(), Group: g.group, Log: g.log, Store: g.store, Trees: g.trees,
+		Follower: g.follower, IsDiskFull: g.runtime.Data.IsBlocked, Logger: g.runtime.Log,
+	}
+	g.runtime.Go("retention", expirer.Run)
+	retention.StartRetirementMonitor(g.runtime, g.follower, g.log)
+}
+
+func (g *gateway) registerAPI() {
+	api.Register(g.runtime, api.Config{
+		Follower: g.follower, Releaser: g.releaser, Group: g.group, Log: g.log, Trees: g.trees, Admitter: g.admitter, Opener: g.opener,
+		Anchors: g.anchors, Proofs: g.newProofSource(), Barrier: g.barrier, GetRegistryTime: g.clock.GetTime,
+	})
+	if !g.runtime.Config.Gateway.ServeDrand {
+		drandapi.RegisterRefusal(g.runtime.Public)
+		return
+	}
+	buildIndex := drandapi.Register(g.runtime.Public, drandapi.Config{
+		Self: g.runtime.Self, Schedule: g.follower.GetConfirmedSchedule(), Releases: g.releaser, Now: g.runtime.Env.Now,
+	})
+	g.runtime.Go("drand chain index", buildIndex)
 }

@@ -2,10 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"net/http"
-
-	"connectrpc.com/connect"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 )
@@ -17,12 +13,6 @@ func (g *gateway) findMarketAssignment() *node.MarketAssignment {
 		return &node.MarketAssignment{Chain: chain.SelectMarketID(marketID)}
 	}
 	return nil
-}
-
-// refuseWithoutMarket replaces the status 404, which a client would take as final. The gateway may have lost its rosters with its disk.
-func refuseWithoutMarket(writer http.ResponseWriter, request *http.Request) {
-	err := convertError(errors.New("this gateway knows no roster that lists it yet"))
-	_ = connect.NewErrorWriter().Write(writer, request, err) // The caller may be gone.
 }
 
 // waitForMarket is the only task, beside the follower's, of a gateway that no roster lists yet. The roster

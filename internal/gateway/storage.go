@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -62,4 +63,11 @@ func (g *gateway) startLeaderTask(name string, runPass func(context.Context) (ha
 		}
 		return nil
 	})
+}
+
+// reserveSpace precedes the first store's opening, so that a gateway also starts on a full disk.
+func reserveSpace(runtime *node.Runtime) {
+	runtime.Data.EnableReserve("replication", "rounds", "schedule", "history", "history/bids", "history/archive", "history/ids")
+	runtime.OnStart(runtime.Data.RetryWhileFull)
+	runtime.Go("disk reserve", runtime.Data.KeepReserve)
 }

@@ -6,7 +6,7 @@ Two others saw it without a fault, at a gateway that had been replaced and so go
 **Cause.** A gateway refused credentials only when it knew that it lagged. Without a leader it never did. Likewise, it stopped serving an
 obsolete generation only once the registry had told it.
 
-**Fix.** Four times a second a gateway asks for a read index and probes a registry majority (`internal/gateway/confirmation.go`). Each response
+**Fix.** Four times a second a gateway asks for a read index and probes a registry majority (`internal/gateway/consistency/freshness.go`). Each response
 about a round needs a probe that started at most a second before the check, and one for a delegated credential needs such a read index too. The
 registry answers no probe of an obsolete generation. The age counts from the start of the check, so slow round trips delay a read but cannot starve it.
 

@@ -29,6 +29,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// DefaultTraderBidsPerSecond is the default of trader_bids_per_second.
+const DefaultTraderBidsPerSecond = 200
+
 // ErrNothingStored marks a failed call that has not stored any of its bids, and never will.
 var ErrNothingStored = errors.New("no bid of this request was stored")
 

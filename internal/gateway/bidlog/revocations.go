@@ -2,6 +2,7 @@ package bidlog
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"sync"
@@ -100,3 +101,6 @@ func (l *Log) IsCredentialRevoked(id credential.ID) bool {
 	_, isRevoked := l.machine.revocations.Load().Load(id)
 	return isRevoked
 }
+
+// UnboundGrantsID stands for all unbound grants among the revoked IDs. Each recovery revokes it.
+var UnboundGrantsID = credential.ID(sha256.Sum256([]byte("tuvalo/unbound-grants/v1")))

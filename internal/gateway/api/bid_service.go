@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// bidService answers the traders' questions about bids and bid sets. It needs no credential.
+type bidService struct {
+	marketID         network.Hash
+	rounds           roundChecker
+	barrier          *consistency.Barrier
+	signer           *signer
+	log              *bidlog.Log
+	trees            *bidtree.Cache
+	anchors          *anchoring.Service
+	getReplicaStatus func() replication.Status
+}
+
+func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuvalov1.LookupBidRequest]) (*connect.Response[tuvalov1.LookupBidResponse], error) {
+	var reader convert.Reader
+	trader := convert.ReadFixed[network.Identity](&reader, "trader", request.Msg.GetTrader())
+	id := convert.ReadFixed[bid.ID](&reader, "bid_id", request.Msg.GetBidId())
+	signature := convert.ReadFixed[network.Signature](&reader, "signature", request.Msg.GetSignature())
+	if reader.Err != nil {
+		return nil, newArgumentError("%w", reader.Err)
+	}
+	if !trader.Verify(bid.ComputeLookupDigest(s.marketID, trader, id), signature) {
+		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("signature is not that of trader %s on the lookup of bid %s", trader, id))
+	}
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.LookupBidResponse, error) {
+		rosterVersion, err := s.signer.findRosterVersion()
+		if err != nil {
+			return nil, err
+		}
+		var lookup bidlog.Lookup
+		err = s.barrier.ConfirmDecision(ctx, func() (err error) {
+			lookup, err = s.log.LookupBid(ctx, trader, id)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		// A bid that is absent from an incomplete round may have been stored once, as for an expired round.
+		closedMarks := s.barrier.GetIncompleteRounds().Intersect(roundset.New(1, lookup.ClosedThrough))
+		forgotten := max(lookup.ExpiredThrough, closedMarks.GetHighest())
+		response := &tuvalov1.LookupBidResponse{ClosedRound: uint64(lookup.ClosedThrough), ExpiredRound: uint64(forgotten)}
+		if record := lookup.Record; lookup.Found {
+			response.Receipt = s.signer.signReceipt(proof.Receipt{Round: record.Round, Epoch: record.Epoch, Trader: trader, BidID: id, BidHash: record.Hash}, rosterVersion)
+		}
+		return response, nil
+	})
+}
+
+func (s *bidService) GetInclusion(ctx context.Context, request *connect.Request[tuvalov1.GetInclusionRequest]) (*connect.Response[tuvalov1.GetInclusionResponse], error) {
+	var reader convert.Reader
+	bidHash := convert.ReadFixed[network.Hash](&reader, "bid_hash", request.Msg.GetBidHash())
+	if reader.Err != nil {
+		return nil, newArgumentError("%w", reader.Err)
+	}
+	round, err := s.rounds.checkRound(request.Msg.GetRound())
+	if err != nil {
+		return nil, err
+	}
+	// The wait for the close would last as long as the catch-up, while other gateways can answer.
+	if status := s.getReplicaStatus(); !status.CaughtUp {
+		return nil, convertError(fmt.Errorf("this gateway has not caught up: %s", status.Waiting))
+	}
+	if err := s.barrier.WaitClosed(ctx, round); err != nil {
+		return nil, convertError(err)
+	}
+	inclusion, err := s.trees.WaitInclusion(ctx, round, bidHash)
+	if err == nil {
+		err = s.signer.signRoot(&inclusion.Root)
+	}
+	if err != nil {
+		return nil, convertError(err)
+	}
+	decisions, err := s.anchors.WaitDecisions(ctx, round, 1)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	if inclusion.Anchor = decisions[0].Anchor; request.Msg.GetIncludeAnchorStatus() {
+		inclusion.AnchorStatus, inclusion.Denials = decisions[0].GetStatusOf(inclusion.Root), decisions[0].Denials
+	}
+	response := convert.EncodeInclusion(inclusion)
+	response.BidHash = bidHash[:]
+	return connect.NewResponse(response), nil
+}
+
+func (s *bidService) GetBidRoot(ctx context.Context, request *connect.Request[tuvalov1.GetBidRootRequest]) (*connect.Response[tuvalov1.GetBidRootResponse], error) {
+	round, err := s.rounds.checkRound(request.Msg.GetRound())
+	if err != nil {
+		return nil, err
+	}
+	root, err := s.signer.waitSignedRoot(ctx, round)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(&tuvalov1.GetBidRootResponse{Root: convert.EncodeBidRoot(root)}), nil
+}
+
+// maxResponseHashes keeps an anonymous caller's response near 64 KiB.
+const maxResponseHashes = 2048
+
+func (s *bidService) GetBidHashes(ctx context.Context, request *connect.Request[tuvalov1.GetBidHashesRequest]) (*connect.Response[tuvalov1.GetBidHashesResponse], error) {
+	round, err := s.rounds.checkRound(request.Msg.GetRound())
+	if err != nil {
+		return nil, err
+	}
+	if err := s.barrier.WaitClosed(ctx, round); err != nil {
+		return nil, convertError(err)
+	}
+	hashes, err := s.trees.WaitHashes(ctx, round, request.Msg.GetFirstIndex(), maxResponseHashes)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(&tuvalov1.GetBidHashesResponse{BidHashes: convert.Map(hashes, func(hash network.Hash) []byte { return hash[:] })}), nil
+}

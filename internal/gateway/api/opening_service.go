@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaserelay"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxRequestSealedBids bounds a response of GetSealedBids to 17 MB.
+const maxRequestSealedBids = 1024
+
+// openingService serves the sealed bids and keys with which the exchange opens a round. It is served only behind requireToken.
+type openingService struct {
+	rounds    roundChecker
+	opener    *opening.Service
+	releaser  *releasedriver.Releaser
+	signer    *signer
+	responses responseLimits
+}
+
+func (s *openingService) WatchOpening(ctx context.Context, request *connect.Request[tuvalov1.WatchOpeningRequest],
+	stream *connect.ServerStream[tuvalov1.WatchOpeningResponse],
+) error {
+	var sent opening.Status
+	sendStatus := func(status opening.Status) (err error) {
+		response := &tuvalov1.WatchOpeningResponse{BidCount: status.BidCount, ByteCount: status.ByteCount}
+		if status.RoundKey != sent.RoundKey {
+			response.RoundKey = status.RoundKey[:]
+		}
+		if status.BidSet != sent.BidSet {
+			if response.BidSet, err = s.signer.encodeSignedBidSet(*status.BidSet); err != nil {
+				return err
+			}
+		}
+		if summary := status.GetSummary(); summary != nil {
+			if response.Summary, err = s.signer.signSummary(ctx, *summary); err != nil {
+				return err
+			}
+		} else if status.BidSet != nil && status.RoundKey != nil {
+			root, decision, err := s.signer.encodeEvidence(ctx, *status.BidSet)
+			if err != nil {
+				return err
+			}
+			if decision.Anchor != nil {
+				response.Root, response.Anchor = root, convert.EncodeAnchor(decision.Anchor)
+			}
+		}
+		sent = status
+		return sendWithTimeout(ctx, stream, response)
+	}
+	return s.rounds.serveRound(request.Msg.GetRound(), func(round network.Round) error { return s.opener.WatchRound(ctx, round, sendStatus) })
+}
+
+func (s *openingService) GetSealedBids(ctx context.Context, request *connect.Request[tuvalov1.GetSealedBidsRequest],
+) (*connect.Response[tuvalov1.GetSealedBidsResponse], error) {
+	round, err := s.rounds.checkRound(request.Msg.GetRound())
+	if err != nil {
+		return nil, err
+	}
+	count := request.Msg.GetCount()
+	if count < 1 || count > maxRequestSealedBids {
+		return nil, newArgumentError("count is %d, expected 1 to %d", count, maxRequestSealedBids)
+	}
+	node.ExpectLargeResponses(ctx)
+	// A call that waits for its bids holds no memory, so it is charged only afterwards.
+	if err := s.opener.WaitSealedBids(ctx, round, request.Msg.GetFirstIndex(), int(count)); err != nil {
+		return nil, convertError(err)
+	}
+	quota, owner, maxSize := s.responses.sealedBytes, s.responses.getOwner(ctx, round), int64(count)*int64(bid.MaxSealedSize)
+	if err := quota.Acquire(ctx, owner, maxSize); err != nil {
+		return nil, convertError(fmt.Errorf("wait until this credential's earlier responses have been read: %w", err))
+	}
+	bodies, err := s.opener.ReadSealedBids(ctx, round, request.Msg.GetFirstIndex(), int(count))
+	sealedBids := slices.Concat(bodies...)
+	size := int64(len(sealedBids))
+	quota.Release(owner, maxSize-size)
+	getCaller(ctx).releaseResponse = func() { quota.Release(owner, size) }
+	if err != nil {
+		return nil, convertError(err)
+	}
+	sizes := convert.Map(bodies, func(body []byte) uint32 { return uint32(len(body)) })
+	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: sealedBids, Sizes: sizes}), nil
+}
+
+func (s *openingService) SupplyReleases(ctx context.Context, request *connect.Request[tuvalov1.SupplyReleasesRequest],
+) (*connect.Response[tuvalov1.SupplyReleasesResponse], error) {
+	var reader convert.Reader
+	releases := convert.Map(request.Msg.GetReleases(), reader.ReadRelease)
+	if reader.Err != nil {
+		return nil, newArgumentError("%w", reader.Err)
+	}
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.SupplyReleasesResponse, error) {
+		err := s.releaser.SupplyReleases(ctx, releases)
+		if errors.Is(err, releaserelay.ErrInvalid) {
+			err = newArgumentError("%w", err)
+		}
+		return &tuvalov1.SupplyReleasesResponse{FirstMissingRound: uint64(s.releaser.GetFirstUnfinished())}, err
+	})
+}

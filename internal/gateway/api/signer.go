@@ -1,0 +1,113 @@
+package api
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// signer builds what the gateway signs: receipts, roots, bid sets and round summaries.
+type signer struct {
+	self     network.Identity
+	key      ed25519.PrivateKey
+	marketID network.Hash
+	getChain func() *network.Chain
+	barrier  *consistency.Barrier
+	trees    *bidtree.Cache
+	anchors  *anchoring.Service
+}
+
+// signReceipts makes one signature for all of receipts if the caller accepts Merkle paths, and otherwise one for each.
+func (s *signer) signReceipts(receipts []proof.Receipt, rosterVersion uint64, acceptsPaths bool) {
+	if acceptsPaths {
+		proof.SignReceipts(receipts, s.key, s.marketID, rosterVersion)
+		return
+	}
+	admission.ForEachChunk(receipts, func(chunk []proof.Receipt) {
+		for i := range chunk {
+			chunk[i].Sign(s.key, s.marketID, rosterVersion)
+		}
+	})
+}
+
+func (s *signer) signReceipt(receipt proof.Receipt, rosterVersion uint64) *tuvalov1.Receipt {
+	receipt.Sign(s.key, s.marketID, rosterVersion)
+	return convert.EncodeReceipt(receipt)
+}
+
+func (s *signer) signRoot(root *proof.BidRoot) error {
+	rosterVersion, err := s.findRosterVersion()
+	if err == nil {
+		root.MayBeIncomplete = s.barrier.GetIncompleteRounds().Contains(root.Round)
+		root.Sign(s.key, s.marketID, rosterVersion)
+	}
+	return err
+}
+
+// waitSignedRoot serves a caller without a credential.
+func (s *signer) waitSignedRoot(ctx context.Context, round network.Round) (root proof.BidRoot, err error) {
+	if err = s.barrier.WaitClosed(ctx, round); err == nil {
+		root, err = s.trees.WaitPublicRoot(ctx, round)
+	}
+	if err == nil {
+		err = s.signRoot(&root)
+	}
+	return root, err
+}
+
+func (s *signer) encodeSignedBidSet(set proof.BidSet) (*tuvalov1.SignedBidSet, error) {
+	rosterVersion, err := s.findRosterVersion()
+	if err != nil {
+		return nil, err
+	}
+	return convert.EncodeSignedBidSet(proof.SignBidSet(set, s.key, s.marketID, rosterVersion)), nil
+}
+
+// encodeEvidence returns the signed root of set, and what is known about its anchor.
+func (s *signer) encodeEvidence(ctx context.Context, set proof.BidSet) (*tuvalov1.BidRoot, anchor.Decision, error) {
+	root := set.GetRoot()
+	if err := s.signRoot(&root); err != nil {
+		return nil, anchor.Decision{}, err
+	}
+	decision, err := s.anchors.FindDecision(ctx, set)
+	return convert.EncodeBidRoot(root), decision, err
+}
+
+func (s *signer) signSummary(ctx context.Context, summary opening.Summary) (*tuvalov1.RoundSummary, error) {
+	root, decision, err := s.encodeEvidence(ctx, summary.BidSet)
+	if err != nil {
+		return nil, err
+	}
+	bidSet, err := s.encodeSignedBidSet(summary.BidSet)
+	return &tuvalov1.RoundSummary{
+		Release: convert.EncodeRelease(summary.Release), Root: root, StripeBidCount: summary.BidCount,
+		BidSet: bidSet, Anchor: convert.EncodeAnchor(decision.Anchor),
+		AnchorStatus: convert.EncodeAnchorStatus(decision.GetStatusOf(summary.BidSet.GetRoot())), Denials: convert.Map(decision.Denials, convert.EncodeVote),
+	}, err
+}
+
+// findRosterVersion returns the latest roster version that lists this gateway, which its signatures name.
+func (s *signer) findRosterVersion() (uint64, error) {
+	chain := s.getChain()
+	for version := chain.GetLatestRoster().Version + 1; version > 0; version-- {
+		roster, err := chain.GetRoster(version - 1)
+		if err != nil {
+			return 0, err
+		}
+		if _, found := chain.FindMember(roster, network.RoleGateway, s.self); found {
+			return roster.Version, nil
+		}
+	}
+	return 0, errors.New("this gateway is in no known roster")
+}

@@ -1,0 +1,135 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// Limits of one SubmitBids request.
+const (
+	maxRequestBids     = 1024
+	maxRequestBidBytes = 4 << 20
+)
+
+// refusalForms gives each refusing verdict its metric label and its form in the API. Overload and low space are
+// kinds of RATE_LIMITED, because that is the reason after which every client knows to try again later.
+var refusalForms = map[bidlog.Verdict]struct {
+	label  string
+	reason tuvalov1.RefusalReason
+	limit  tuvalov1.Limit
+}{
+	bidlog.VerdictMalformed:      {label: "malformed", reason: tuvalov1.RefusalReason_REFUSAL_REASON_MALFORMED},
+	bidlog.VerdictOversized:      {label: "oversized", reason: tuvalov1.RefusalReason_REFUSAL_REASON_OVERSIZED},
+	bidlog.VerdictBadSignature:   {label: "bad_signature", reason: tuvalov1.RefusalReason_REFUSAL_REASON_BAD_SIGNATURE},
+	bidlog.VerdictNotEnrolled:    {label: "not_enrolled", reason: tuvalov1.RefusalReason_REFUSAL_REASON_NOT_ENROLLED},
+	bidlog.VerdictUnscheduled:    {label: "unscheduled", reason: tuvalov1.RefusalReason_REFUSAL_REASON_UNSCHEDULED},
+	bidlog.VerdictWrongEpoch:     {label: "wrong_epoch", reason: tuvalov1.RefusalReason_REFUSAL_REASON_WRONG_EPOCH},
+	bidlog.VerdictTooLate:        {label: "too_late", reason: tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE},
+	bidlog.VerdictIDConflict:     {label: "id_conflict", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ID_CONFLICT},
+	bidlog.VerdictMarketRetiring: {label: "market_retiring", reason: tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING},
+	bidlog.VerdictRoundShareUsed: {label: "round_share_used", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_SHARE_USED},
+	bidlog.VerdictRoundFull:      {label: "round_full", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL},
+	bidlog.VerdictExpired:        {label: "expired", reason: tuvalov1.RefusalReason_REFUSAL_REASON_EXPIRED},
+	bidlog.VerdictRateLimited:    {"rate_limited", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_TRADER},
+	bidlog.VerdictOverloaded:     {"overloaded", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_GATEWAY_LOAD},
+	bidlog.VerdictLowOnSpace:     {"low_on_space", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_DISK_SPACE},
+}
+
+// submitService is the part of BidService that admits bids.
+type submitService struct {
+	admitter          *admission.Admitter
+	barrier           *consistency.Barrier
+	signer            *signer
+	metrics           *metrics
+	isDiskFull        func() bool
+	getScheduledRange func() (first, last network.Round)
+}
+
+func (s *submitService) SubmitBids(
+	ctx context.Context, request *connect.Request[tuvalov1.SubmitBidsRequest],
+) (*connect.Response[tuvalov1.SubmitBidsResponse], error) {
+	bids, size := request.Msg.GetBids(), 0
+	for _, data := range bids {
+		size += len(data)
+	}
+	if len(bids) > maxRequestBids || size > maxRequestBidBytes {
+		return nil, newArgumentError("request has %d bids and %d bytes, expected at most %d and %d",
+			len(bids), size, maxRequestBids, maxRequestBidBytes)
+	}
+	s.metrics.waitingBids.Add(float64(len(bids)))
+	defer s.metrics.waitingBids.Sub(float64(len(bids)))
+	response, err := callReplicated(ctx, func(ctx context.Context) (*tuvalov1.SubmitBidsResponse, error) {
+		return s.submitBids(ctx, request.Msg)
+	})
+	if failure, hasFailed := errors.AsType[*connect.Error](err); hasFailed {
+		s.metrics.failedSubmissions.WithLabelValues(failure.Code().String()).Inc()
+		if errors.Is(err, admission.ErrNothingStored) {
+			failure.Meta().Set(convert.NothingStoredHeader, "true")
+		}
+	}
+	return response, err
+}
+
+func (s *submitService) submitBids(ctx context.Context, request *tuvalov1.SubmitBidsRequest) (*tuvalov1.SubmitBidsResponse, error) {
+	start := time.Now()
+	rosterVersion, err := s.signer.findRosterVersion()
+	if s.isDiskFull() {
+		err = replication.ErrDiskFull
+	}
+	if err := cmp.Or(err, s.barrier.CheckKeypers()); err != nil {
+		return nil, fmt.Errorf("%w: %w", admission.ErrNothingStored, err)
+	}
+	outcomes, err := s.barrier.ConfirmAdmission(ctx, func() ([]admission.Outcome, error) {
+		return s.admitter.SubmitBids(ctx, node.GetClient(ctx), request.GetBids())
+	})
+	if err != nil {
+		return nil, err
+	}
+	receipts := make([]proof.Receipt, 0, len(outcomes))
+	for i := range outcomes {
+		if sealed := outcomes[i].Sealed; outcomes[i].Verdict.IsStored() {
+			receipts = append(receipts, proof.Receipt{
+				Round: sealed.Round, Epoch: sealed.Epoch, Trader: sealed.Trader, BidID: sealed.ID, BidHash: outcomes[i].Hash,
+			})
+		}
+	}
+	incompleteRounds := listIncompleteRounds(s.barrier.GetIncompleteRounds(), receipts)
+	s.signer.signReceipts(receipts, rosterVersion, request.GetAcceptReceiptPaths())
+	verdicts, elapsed := make([]*tuvalov1.Verdict, len(outcomes)), time.Since(start).Seconds()
+	for i := range outcomes {
+		if !outcomes[i].Verdict.IsStored() {
+			verdicts[i] = &tuvalov1.Verdict{Outcome: &tuvalov1.Verdict_Refusal{Refusal: s.encodeRefusal(&outcomes[i])}}
+			continue
+		}
+		verdicts[i] = &tuvalov1.Verdict{Outcome: &tuvalov1.Verdict_Receipt{Receipt: convert.EncodeReceipt(receipts[0])}}
+		receipts = receipts[1:]
+		s.metrics.acknowledgeSeconds.Observe(elapsed)
+	}
+	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IncompleteRounds: incompleteRounds}, nil
+}
+
+func (s *submitService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refusal {
+	form := refusalForms[outcome.Verdict]
+	s.metrics.refusals.WithLabelValues(form.label).Inc()
+	refusal := &tuvalov1.Refusal{Reason: form.reason, Limit: form.limit, Message: outcome.Explanation}
+	if outcome.Verdict == bidlog.VerdictUnscheduled {
+		_, last := s.getScheduledRange()
+		refusal.LastScheduledRound = uint64(last)
+	}
+	return refusal
+}

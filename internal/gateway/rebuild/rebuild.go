@@ -1,0 +1,162 @@
+// Package rebuild prepares the first commands of a new generation, when an operator recovers a market from one survivor.
+//
+// The survivor's log may lack confirmed commands. So the new generation marks every round that may have lost
+// a bid, and repeats from the witnesses what must not be undone: closes, revocations, full rounds and anchors.
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+)
+
+// Rebuilder implements replicaadmin.Rebuilder, Discarder and Salvager for a gateway.
+type Rebuilder struct {
+	Group *replication.Group
+	Log   *bidlog.Log
+	// Survivor reads the same state as Log, but also while the replica is not caught up.
+	Survivor        *bidlog.Log
+	Store           *segment.Store
+	History         *repair.Repairer
+	Anchors         *anchoring.Service
+	Witness         *witness.Client
+	Follower        *registrysync.Follower
+	GetRegistryTime func() (time.Time, error)
+	Logger          *slog.Logger
+}
+
+// FillStatus reports the marked rounds, and warns of those that only a recovery can discard.
+func (r *Rebuilder) FillStatus(status *tuvalov1.NodeStatus) {
+	status.IncompleteRounds = r.ReportRebuild().GetIncompleteRounds()
+	// Only a recovery asks the removed gateways, which may have these rounds.
+	if lost := r.History.GetLostRounds(); len(lost) > 0 && len(r.Group.ListRecoverySources()) == 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("no gateway has a whole copy of %d rounds between %d and %d; restore their "+
+			`files, or run "tuvalo admin recover --discard-lost-rounds" at this gateway`, lost.Count(), lost[0].First, lost.GetHighest()))
+	}
+}
+
+// PrepareRebuild marks every scheduled round for which the lost log may have
+// acknowledged a bid, and repeats the revocations and anchors that this replica lacks.
+func (r *Rebuilder) PrepareRebuild(
+	ctx context.Context, request *tuvalov1.RecoverGroupRequest, claimGeneration replicaadmin.ClaimFunc,
+) ([][]byte, error) {
+	r.History.AddExtraSources(r.Group.ListRecoverySources())
+	defer r.History.RemoveExtraSources()
+	repaired, err := r.repairHistory(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	scheduled, err := r.fetchScheduledRange(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The mark is taken after the claim, when a failure would leave the market without a generation.
+	if _, err := r.newRecoveryMark(); err != nil {
+		return nil, err
+	}
+	grant, err := claimGeneration(max(scheduled.First, r.Log.GetProgress().ClosedThrough+1))
+	if err != nil {
+		return nil, err
+	}
+	// The schedule may have grown, and an earlier generation may have taken bids for the new rounds, until the claim.
+	if scheduled, err = r.fetchScheduledRange(ctx); err != nil {
+		return nil, err
+	}
+	anchors := r.Anchors.FindLostAnchors(ctx, r.Survivor)
+	mark, err := r.newRecoveryMark()
+	if err != nil {
+		return nil, err
+	}
+	loss := bidlog.Loss{
+		Generation: grant.Generation.Number, Mark: mark,
+		UncertainRounds:    grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.MismatchedRounds).Union(repaired.unverifiedProofs),
+		Segments:           repaired.lost,
+		RevokedCredentials: slices.DeleteFunc(append(grant.ListRevokedCredentials(), bidlog.UnboundGrantsID), r.Log.IsCredentialRevoked),
+	}
+	var traderChanges [][]byte
+	err = r.Group.View(func(state pebble.Reader) error {
+		revisions, err := bidlog.ReadTraderRevisions(state)
+		loss.RevokedTraders = grant.ListLostRevocations(revisions)
+		if err != nil {
+			return err
+		}
+		requiredRevision := grant.FindRequiredRevision(revisions)
+		if requiredRevision == math.MaxUint64 {
+			r.Logger.Error("the registry lacks some revocations, so the recovery revokes every trader; enrol them again")
+		} else if requiredRevision > 0 {
+			r.Logger.Error("the registry lacks some revocations, so the recovery revokes every trader, unless the last entries " +
+				`of this gateway's log have them; if "tuvalo trader list" is empty, enrol the traders again`)
+		}
+		traderChanges, err = bidlog.EncodeLostChanges(state, loss.RevokedTraders, grant.GetHighestRevision(), requiredRevision)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	start, startErr := loss.Encode()
+	restoration, err := bidlog.EncodeAnchors(anchors.Anchors)
+	// A bid that the lost log has refused as too late must not be admitted now.
+	closing, closeErr := bidlog.EncodeClose(r.Witness.GetClosedRound())
+	fullRounds := bidlog.EncodeFullRounds(grant.ListFullRounds())
+	return slices.Concat([][]byte{start, restoration, closing, fullRounds}, traderChanges, repaired.attestations), errors.Join(startErr, err, closeErr)
+}
+
+// fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.
+func (r *Rebuilder) fetchScheduledRange(ctx context.Context) (roundset.Range, error) {
+	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
+	defer cancel()
+	_, err := r.Follower.FetchFromAll(ctx)
+	first, last := r.Follower.GetScheduledRange()
+	return roundset.Range{First: first, Last: last}, err
+}
+
+// DiscardLost implements replicaadmin.Discarder. While a round has no whole copy, no ID index can
+// become complete and no later round can be settled, although the group may have a leader.
+func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) error {
+	wasDamaged := len(r.Store.GetMissing().Archive) > 0
+	lost, err := r.History.FindLostOrUnreadable(ctx, ignoreUnreachable)
+	if err != nil || wasDamaged && lost.IsEmpty() { // A salvage may have kept every round.
+		return err
+	}
+	if lost.IsEmpty() {
+		return errors.New("the group has a leader, and this gateway knows of no lost round")
+	}
+	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
+	defer cancel()
+	if err := errors.Join(r.Log.DiscardRounds(ctx, lost), r.Log.WaitCurrent(ctx)); err != nil {
+		return fmt.Errorf("%w: %w", replicaadmin.ErrOutcomeUnknown, err)
+	}
+	return nil
+}
+
+func (r *Rebuilder) newRecoveryMark() (bidlog.RecoveryMark, error) {
+	now, err := r.GetRegistryTime()
+	return bidlog.RecoveryMark{RootKey: r.Follower.GetChain().GetExchange(), UnixMillis: now.UnixMilli()}, err
+}
+
+// ReportRebuild implements replicaadmin.Rebuilder.
+func (r *Rebuilder) ReportRebuild() *tuvalov1.RecoverGroupResponse {
+	marked := convert.Map(r.Log.GetIncompleteRounds(), func(span roundset.Range) *tuvalov1.IncompleteRounds {
+		return &tuvalov1.IncompleteRounds{FirstRound: uint64(span.First), LastRound: uint64(span.Last)}
+	})
+	return &tuvalov1.RecoverGroupResponse{IncompleteRounds: marked}
+}

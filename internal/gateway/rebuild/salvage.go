@@ -1,0 +1,86 @@
+package rebuild
+
+import (
+	"context"
+	"fmt"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// repairedHistory is what a recovery must write to the log about the history.
+type repairedHistory struct {
+	lost segment.Rounds
+	// attestations holds commands that repeat those of lost and salvaged rounds from the other survivors' last log entries.
+	attestations [][]byte
+	// unverifiedProofs holds the rounds whose proofs may get other signers.
+	unverifiedProofs roundset.Set
+}
+
+// repairHistory repairs and salvages what it can. It refuses whatever it cannot verify, unless request accepts that loss.
+func (r *Rebuilder) repairHistory(ctx context.Context, request *tuvalov1.RecoverGroupRequest) (repaired repairedHistory, err error) {
+	findLost := r.History.FindLost
+	if request.GetDiscardLostRounds() {
+		findLost = r.History.FindLostOrUnreadable
+	}
+	if repaired.lost, err = findLost(ctx, request.GetIgnoreUnreachable()); repair.IsSourceUnreachable(err) {
+		return repaired, fmt.Errorf("%w; start them, or pass --ignore-unreachable", err)
+	} else if err != nil {
+		return repaired, err
+	}
+	repaired.attestations, repaired.unverifiedProofs, err = r.fetchUnappliedAttestations(ctx, repaired.lost.Archive)
+	if err != nil || request.GetDiscardLostRounds() {
+		return repaired, err
+	}
+	return repaired, repaired.checkNoLoss()
+}
+
+func (r *repairedHistory) checkNoLoss() error {
+	if rounds := r.lost.Bids.Union(r.lost.Archive); len(rounds) > 0 {
+		return fmt.Errorf("no reachable gateway has a whole copy of %d rounds between %d and %d; pass --discard-lost-rounds to give up their bids",
+			rounds.Count(), rounds[0].First, rounds.GetHighest())
+	}
+	if rounds := r.unverifiedProofs; len(rounds) > 0 {
+		return fmt.Errorf("the proofs of %d rounds between %d and %d may get other signers; pass --discard-lost-rounds to mark those rounds, which keep their bids",
+			rounds.Count(), rounds[0].First, rounds.GetHighest())
+	}
+	return nil
+}
+
+// fetchUnappliedAttestations returns the fields attestations and unverifiedProofs of a repairedHistory.
+// A survivor may have served proofs from its last entries before its restart. An uncommitted attestation is as valid.
+func (r *Rebuilder) fetchUnappliedAttestations(ctx context.Context, lost roundset.Set) ([][]byte, roundset.Set, error) {
+	rounds := lost.Union(r.Survivor.GetSalvagedRounds())
+	if len(rounds) == 0 || !r.Follower.GetChain().IsDefaultMarket() {
+		return nil, nil, nil
+	}
+	commands, err := r.Group.FetchUnappliedCommands(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
+	defer cancel()
+	plan, err := r.Survivor.PlanProofRestoration(ctx, commands, rounds.Subtract(lost), func(round network.Round) (int, error) {
+		entry, err := r.Follower.FetchEntry(ctx, round)
+		if err != nil {
+			return 0, err
+		}
+		return entry.Epoch.Roster.Threshold, nil
+	})
+	if err != nil {
+		r.Logger.Warn("cannot verify the order of repeated attestations", "error", err)
+	}
+	return append(plan.Insertions, bidlog.SelectAttestations(commands, rounds)...), plan.UnverifiedRounds, nil
+}
+
+// PrepareSalvage implements replicaadmin.Salvager.
+func (r *Rebuilder) PrepareSalvage(ctx context.Context) (replication.StateSalvage, error) {
+	scheduled, err := r.fetchScheduledRange(ctx)
+	return bidlog.NewLegacySalvage(scheduled.Last), err
+}
