@@ -48,7 +48,7 @@ func (g *gateway) monitorLookups(client *peerlookup.Client) {
 	g.runtime.Go("lookup checks", func(ctx context.Context) error {
 		for wakeup.Sleep(ctx, lookupCheckInterval) {
 			var err error
-			if len(g.store.GetUnindexedRounds()) > 0 {
+			if len(g.store.GetIndex().GetUnindexedRounds()) > 0 {
 				_, err = client.FindBids(ctx, nil, 0)
 			}
 			if err == nil {
@@ -60,7 +60,7 @@ func (g *gateway) monitorLookups(client *peerlookup.Client) {
 		return nil
 	})
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
-		unindexed := g.store.GetUnindexedRounds()
+		unindexed := g.store.GetIndex().GetUnindexedRounds()
 		if failureCount.Load() < minFailedLookupChecks || len(unindexed) == 0 {
 			return
 		}

@@ -20,7 +20,7 @@ const settlementInterval = time.Second
 
 // openStore must precede openLog, so that the store is closed after the replica that syncs it.
 func (g *gateway) openStore() (err error) {
-	if g.store, err = segment.Open(g.runtime.Data, g.runtime.Log); err != nil {
+	if g.store, err = segment.Open(segment.Config{Directory: g.runtime.Data, Log: g.runtime.Log}); err != nil {
 		return err
 	}
 	g.runtime.OnClose(g.store.Close)
@@ -47,7 +47,7 @@ func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
 	if err != nil && !datadir.IsLost(err) && !pebble.IsCorruptionError(err) {
 		return nil, err
 	}
-	return segment.Verify(directory, view)
+	return segment.Verify(segment.Config{Directory: directory}, view)
 }
 
 // startLeaderTask makes the leader call runPass every settlementInterval, and again at once while it has more work.

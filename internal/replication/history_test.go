@@ -136,7 +136,7 @@ func runHistoryTest(t *testing.T, seed uint64, run func(*historyTest)) {
 }
 
 func (h *historyTest) setUpGateway(index int, config *replication.Config) replication.Services {
-	store, err := segment.Open(config.Directory, config.Log)
+	store, err := segment.Open(segment.Config{Directory: config.Directory, Log: config.Log})
 	require.NoError(h, err)
 	machine := bidlog.NewMachine(store)
 	service := repair.New(repair.Config{

@@ -143,7 +143,7 @@ func TestBidsAreAdmittedBesideARoundThatNoGatewayHolds(t *testing.T) {
 	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, added)
 	require.ErrorIs(t, err, segment.ErrIncomplete, "another gateway may have the round")
 
-	require.NoError(t, replica.History.IndexLostRounds(t.Context(), replica.History.GetMissing().Bids, nil))
+	require.NoError(t, replica.History.GetIndex().IndexLostRounds(t.Context(), replica.History.GetMissing().Bids, nil))
 	requireVerdicts(t, admitter, added, stored)
 	_, err = admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(lost))
 	require.ErrorIs(t, err, segment.ErrIncomplete)
@@ -162,7 +162,7 @@ func TestBothBidsOfAnIDKeepTheirReceiptsAfterALostRoundIsRestored(t *testing.T) 
 	cluster.Submit(lost)
 	admitter, replica, _ := newAdmitter(t, cluster)
 	replica.InstallSnapshot(cluster.Leader)
-	require.NoError(t, replica.History.IndexLostRounds(t.Context(), replica.History.GetMissing().Bids, nil))
+	require.NoError(t, replica.History.GetIndex().IndexLostRounds(t.Context(), replica.History.GetMissing().Bids, nil))
 	requireVerdicts(t, admitter, getBytes(added), stored)
 
 	replica.CatchUp()

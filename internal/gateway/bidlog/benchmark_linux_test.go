@@ -74,7 +74,7 @@ func startSoleReplica(b *testing.B) *soleReplica {
 	start := time.Now()
 	directory, err := datadir.Open(vfs.Default, cmp.Or(*benchmarkDirectory, b.TempDir()), network.Hash{}, network.RoleGateway, self)
 	require.NoError(b, err)
-	store, err := segment.Open(directory, logger)
+	store, err := segment.Open(segment.Config{Directory: directory, Log: logger})
 	require.NoError(b, err)
 	machine := bidlog.NewMachine(store)
 	group, err := replication.Open(replication.Config{

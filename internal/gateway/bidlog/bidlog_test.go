@@ -295,7 +295,7 @@ func FuzzApply(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, isActivated bool, kind byte, body []byte) {
-		store, err := segment.Open(datadirtest.Open(t, vfs.NewMem()), slog.Default())
+		store, err := segment.Open(segment.Config{Directory: datadirtest.Open(t, vfs.NewMem()), Log: slog.Default()})
 		require.NoError(t, err)
 		machine, batch := bidlog.NewMachine(store), cluster.Leader.Store.NewIndexedBatch()
 		defer batch.Close()

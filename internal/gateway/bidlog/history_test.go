@@ -164,7 +164,7 @@ func TestPowerLossAtEveryWriteLosesNothing(t *testing.T) {
 			require.True(t, replica.History.GetMissing().IsEmpty(), "lost_segment: %v", replica.History.GetMissing())
 			view, err := bidlog.ReadView(replica.Store)
 			require.NoError(t, err)
-			damage, err := segment.Verify(replica.Directory, view)
+			damage, err := segment.Verify(segment.Config{Directory: replica.Directory}, view)
 			require.NoError(t, err)
 			require.Empty(t, damage, "lost_segment")
 			replica.CatchUp()

@@ -33,7 +33,7 @@ func (l *Log) FindLocalBids(ctx context.Context, names []segment.BidName, minSeq
 		}
 	}
 	err = l.readHistory(skipState, func(store *segment.Store, _ uint64) (err error) {
-		if findings, err = store.FindBids(ctx, names); err == nil && findings.Sequence < minSequence {
+		if findings, err = store.GetIndex().FindBids(ctx, names); err == nil && findings.Sequence < minSequence {
 			return fmt.Errorf("the history ends at sequence %d, expected at least %d", findings.Sequence, minSequence)
 		}
 		return cmp.Or(err, findings.CheckReadable())
@@ -68,7 +68,7 @@ func (l *Log) findBids(ctx context.Context, names []segment.BidName,
 func (l *Log) findInSegments(ctx context.Context, store *segment.Store, names []segment.BidName, minSequence uint64,
 ) (segment.Findings, error) {
 	for {
-		findings, err := store.FindBids(ctx, names)
+		findings, err := store.GetIndex().FindBids(ctx, names)
 		if len(findings.Unreadable) > 0 && l.peerLookup != nil {
 			// One attempt must do, because the other names wait.
 			if complete, err := l.peerLookup(ctx, names, minSequence); err == nil {
@@ -79,13 +79,13 @@ func (l *Log) findInSegments(ctx context.Context, store *segment.Store, names []
 			return findings, err
 		}
 		if l.peerLookup == nil {
-			return store.FindSurvivingBids(ctx, names)
+			return store.GetIndex().FindSurvivingBids(ctx, names)
 		}
 		findings, peerErr := l.peerLookup(ctx, names, minSequence)
 		if peerErr == nil {
 			return findings, nil
 		}
-		if findings, err = store.FindSurvivingBids(ctx, names); !errors.Is(err, segment.ErrIncomplete) {
+		if findings, err = store.GetIndex().FindSurvivingBids(ctx, names); !errors.Is(err, segment.ErrIncomplete) {
 			return findings, err
 		}
 		if !wakeup.Sleep(ctx, lookupRetryInterval) {

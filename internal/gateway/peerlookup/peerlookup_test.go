@@ -59,7 +59,7 @@ func TestPeerSelectsTheBidOfTheSubmittedRoundAmongTwoWithOneID(t *testing.T) {
 		cluster.Submit(lost)
 		wiped := cluster.AddReplica()
 		wiped.InstallSnapshot(cluster.Leader)
-		require.NoError(t, wiped.History.IndexLostRounds(t.Context(), wiped.History.GetMissing().Bids, nil))
+		require.NoError(t, wiped.History.GetIndex().IndexLostRounds(t.Context(), wiped.History.GetMissing().Bids, nil))
 		verdicts, err := wiped.Submit(t.Context(), []*bidlog.Submission{added})
 		require.NoError(t, err)
 		require.Equal(t, []bidlog.Verdict{bidlog.VerdictStored}, verdicts)

@@ -160,7 +160,7 @@ func TestCopyInTheLogOfAPeerIsNotLost(t *testing.T) {
 }
 
 func openReplica(t *testing.T, directory *datadir.Directory) *bidlogtest.Replica {
-	store, err := segment.Open(directory, slog.New(slog.DiscardHandler))
+	store, err := segment.Open(segment.Config{Directory: directory, Log: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	return &bidlogtest.Replica{History: store}
 }

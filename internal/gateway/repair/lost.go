@@ -32,7 +32,7 @@ func (s *Repairer) GetLostRounds() roundset.Set {
 // indexLostRounds lets this gateway admit bids beside the rounds of GetLostRounds.
 func (s *Repairer) indexLostRounds(ctx context.Context) {
 	if lost := s.GetLostRounds(); len(lost) > 0 {
-		if err := s.store.IndexLostRounds(ctx, lost, convert.Map(s.listPeers(), s.newStrictReader)); err != nil {
+		if err := s.store.GetIndex().IndexLostRounds(ctx, lost, convert.Map(s.listPeers(), s.newStrictReader)); err != nil {
 			s.config.Log.Debug("lost rounds not indexed", "error", err)
 		}
 	}

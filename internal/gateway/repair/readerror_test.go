@@ -104,5 +104,5 @@ func TestRoundWithReadErrorsIsNotIndexedAsLost(t *testing.T) {
 	g.connectMember(wiped)
 	g.members[1].service.lostRounds.Store(new(roundset.New(2, 2)))
 	g.members[1].service.indexLostRounds(t.Context())
-	require.True(t, wiped.History.GetUnindexedRounds().Contains(2))
+	require.True(t, wiped.History.GetIndex().GetUnindexedRounds().Contains(2))
 }

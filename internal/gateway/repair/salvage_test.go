@@ -418,8 +418,8 @@ func TestIDsOfALostRoundAreKnownAsFarAsAnyGatewayHasItsBids(t *testing.T) {
 		}
 		service.lostRounds.Store(&failed.lostRounds)
 		service.indexLostRounds(t.Context())
-		require.NoError(t, wiped.History.IndexRounds(t.Context()))
-		return wiped.History.FindSurvivingBids(t.Context(), names)
+		require.NoError(t, wiped.History.GetIndex().IndexRounds(t.Context()))
+		return wiped.History.GetIndex().FindSurvivingBids(t.Context(), names)
 	}
 	g.members[1].isDown = true
 	_, err := backfill()
@@ -430,7 +430,7 @@ func TestIDsOfALostRoundAreKnownAsFarAsAnyGatewayHasItsBids(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, roundset.New(2, 2), findings.LostRounds)
 	require.Equal(t, []int{1, 2}, slices.Sorted(maps.Keys(findings.Unreadable)))
-	_, err = wiped.History.FindBids(t.Context(), names)
+	_, err = wiped.History.GetIndex().FindBids(t.Context(), names)
 	require.ErrorIs(t, err, segment.ErrIncomplete, "a peer must not take the answer for a complete one")
 }
 

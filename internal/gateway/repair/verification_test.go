@@ -24,7 +24,7 @@ func (g *testGroup) addUnindexedMember() *testMember {
 	require.NoError(g.t, replica.Directory.RemoveFile("history/ids/manifest"))
 	replica.History = nil
 	replica.Restart()
-	require.NotEmpty(g.t, replica.History.GetUnindexedRounds())
+	require.NotEmpty(g.t, replica.History.GetIndex().GetUnindexedRounds())
 	g.connectMember(replica)
 	return g.members[len(g.members)-1]
 }

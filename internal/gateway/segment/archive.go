@@ -138,7 +138,7 @@ func (s *Store) readSettlement(ctx context.Context, round network.Round) (settle
 		return settlement{}, err
 	case len(records[0]) > 0:
 		return parseSettlement(records[0][0])
-	case round > before.SettledThrough || s.getSegmentView(GetBidsID(round)).generation != before.generation:
+	case round > before.SettledThrough || s.getSegmentView(GetBidsID(round)).version != before.version:
 		// The archive of an older view lacks the record, which must not read as a round without bids.
 		return settlement{}, fmt.Errorf("%w: round %d is not settled in the loaded state", ErrIncomplete, round)
 	}
@@ -185,14 +185,14 @@ func (s *Store) readAnchoredSet(ctx context.Context, round network.Round, unanch
 // segmentView is a consistent copy of the store's view, with one extent instead of all.
 type segmentView struct {
 	View
-	extent     Extent
-	generation uint64
+	extent  Extent
+	version uint64
 }
 
 func (s *Store) getSegmentView(id ID) segmentView {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	view := segmentView{s.view, s.view.Extents[id], s.generation}
+	view := segmentView{s.view, s.view.Extents[id], s.version}
 	view.Extents = nil
 	return view
 }

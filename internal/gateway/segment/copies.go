@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -55,14 +54,9 @@ func (s *Store) readRaw(id ID, offset uint64, maxBytes int, isStrict bool) ([]by
 		return nil, fmt.Errorf("read %s: offset %d or maxBytes %d is out of range", id, offset, maxBytes)
 	}
 	// The buffer comes first, because its bytes move to the file.
-	var end uint64
-	s.mutex.Lock()
-	if t := s.tails[id]; t != nil && len(t.data) > 0 {
-		end = t.offset + uint64(len(t.data))
-	}
-	s.mutex.Unlock()
-	if info, err := s.directory.FS.Stat(s.directory.Join(id.String())); err == nil {
-		end = max(end, uint64(info.Size()))
+	end := s.buffers.getEnd(id)
+	if size, err := s.files.measureSize(id); err == nil {
+		end = max(end, size)
 	} else if !errors.Is(err, datadir.ErrNotFound) {
 		return nil, fmt.Errorf("read %s: %w", id, err)
 	}
@@ -171,21 +165,23 @@ func readBestRecords(ctx context.Context, copies []Copy, id ID, offset uint64) (
 	return combineBlocks(id, offset, damaged), len(damaged) == 0, nil
 }
 
-// hasConflict reports whether writing data at offset would, or might, change an intact record of this disk.
-func (s *Store) hasConflict(ctx context.Context, id ID, offset uint64, data []byte) (bool, error) {
-	// After a rebuild, a peer may have the records of another generation.
-	if s.GetInventory().ForkID != 0 && s.isUnreadable(id, offset, len(data)) {
-		return true, nil
+// ReadRawStrictly is ReadRaw, but fails with ErrUnreadable instead of returning zeros for data that may be intact.
+func (s *Store) ReadRawStrictly(ctx context.Context, id ID, offset uint64, maxBytes int) ([]byte, error) {
+	if len(s.files.originals.list(id)) > 0 && s.GetMissing().Contains(id) {
+		return nil, fmt.Errorf("read %s: %w: a file in %s may have the data", id, ErrUnreadable, unreadableDirectory)
 	}
-	// The records that overlap the range can start before it and end after it.
-	start := int(min(offset, maxRecordSize))
-	first, end := offset-uint64(start), start+len(data)
-	local, err := s.readAllBytes(ctx, id, first, end+maxRecordSize)
-	for index, payload := range iterateIntactRecords(id, first, local) {
-		low, high := max(index, start), min(index+recordHeaderSize+len(payload), end)
-		if low < high && !bytes.Equal(local[low:high], data[low-start:high-start]) {
-			return true, nil
+	read := func(_ context.Context, id ID, offset uint64, maxBytes int) ([]byte, error) {
+		return s.readRaw(id, offset, maxBytes, true)
+	}
+	return s.readCurrentBytes(ctx, read, id, offset, maxBytes)
+}
+
+// isUnreadable reports whether a read of the size bytes at offset fails.
+func (s *Store) isUnreadable(id ID, offset uint64, size int) bool {
+	for start := 0; start < size; start += readSize {
+		if _, err := s.readRaw(id, offset+uint64(start), min(size-start, readSize), true); errors.Is(err, ErrUnreadable) {
+			return true
 		}
 	}
-	return false, err
+	return false
 }

@@ -7,10 +7,8 @@ import "github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 // and the settled rounds that it has added to View.Discarded.
 func (s *Store) Discard(lost Rounds) (dropped []ID, settled roundset.Set, err error) {
 	// The next append to a dropped segment is at offset 0, which a buffer with data cannot continue.
-	for id, buffered := range s.listTails() {
-		if err := s.writeTail(id, buffered); err != nil {
-			return nil, nil, err
-		}
+	if err := s.buffers.writeTails(0); err != nil {
+		return nil, nil, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -23,7 +21,8 @@ func (s *Store) Discard(lost Rounds) (dropped []ID, settled roundset.Set, err er
 	// A lost archive segment takes the extents of its settled rounds with it.
 	settled = lost.Bids.Union(lost.Archive).Intersect(roundset.New(1, s.view.SettledThrough))
 	s.view.Discarded = s.view.Discarded.Union(settled)
-	s.generation++
+	s.version++
+	s.index.invalidateLookups()
 	s.tables.clear()
 	s.missingChanged.Notify()
 	return dropped, settled, nil

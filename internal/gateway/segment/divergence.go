@@ -15,7 +15,7 @@ import (
 // Their checksums are valid, so only a running hash can refute them, and a salvage has none. The gateway therefore
 // records which segments may be affected, before it follows the new history.
 
-const divergenceName = rootName + "/divergence"
+const divergenceName = "divergence"
 
 // divergence says where a disk may have records of a superseded history. It is stored as an Inventory.
 type divergence struct {
@@ -29,80 +29,51 @@ type divergence struct {
 
 // divergenceFile holds a divergence. The store's syncMutex serializes its writers.
 type divergenceFile struct {
-	directory *datadir.Directory
-	current   atomic.Pointer[divergence]
+	files   *fileSet
+	current atomic.Pointer[divergence]
 }
 
 func (f *divergenceFile) get() divergence { return *f.current.Load() }
 
-func (f *divergenceFile) load() error {
+// load assumes that every segment may differ if the file is damaged, or absent although the disk follows a fork.
+// It writes nothing, so that a gateway starts on a full disk.
+func (f *divergenceFile) load(forkID uint64) error {
 	f.current.Store(&divergence{})
-	data, err := f.directory.ReadFileAtStart(divergenceName)
-	if err != nil {
+	data, err := f.files.directory.ReadFileAtStart(f.files.getName(divergenceName))
+	if errors.Is(err, datadir.ErrNotFound) && forkID == 0 {
+		return nil
+	} else if err != nil && !datadir.IsLost(err) {
 		return err
 	}
-	stored, err := ParseInventory(data)
-	if err != nil {
-		return errors.Join(datadir.ErrCorrupt, err)
+	if stored, err := ParseInventory(data); err == nil {
+		f.current.Store(&divergence{stored.ForkID, stored.SettledThrough, stored.Missing})
+		return nil
 	}
-	f.current.Store(&divergence{stored.ForkID, stored.SettledThrough, stored.Missing})
-	return nil
+	segments, err := f.files.listSegments(func(ID) bool { return true })
+	f.current.Store(&divergence{forkID: forkID, segments: segments})
+	return err
 }
 
 func (f *divergenceFile) save(next divergence) error {
 	stored := Inventory{ForkID: next.forkID, SettledThrough: next.commonThrough, Missing: next.segments}
-	if err := f.directory.WriteFile(divergenceName, stored.Encode()); err != nil {
+	if err := f.files.directory.WriteFile(f.files.getName(divergenceName), stored.Encode()); err != nil {
 		return err
 	}
 	f.current.Store(&next)
 	return nil
 }
 
-// loadDivergence assumes that every segment may differ if the file is damaged, or absent after a recovery.
-// It writes nothing, so that a gateway starts on a full disk.
-func (s *Store) loadDivergence() error {
-	s.divergence.directory = s.directory
-	switch err := s.divergence.load(); {
-	case errors.Is(err, datadir.ErrNotFound) && s.held.ForkID == 0:
-		return nil
-	case !datadir.IsLost(err):
-		return err
-	}
-	segments, err := s.listSegments(func(ID) bool { return true })
-	s.divergence.current.Store(&divergence{forkID: s.held.ForkID, segments: segments})
-	return err
-}
-
-// listSegments returns the selected ones among the segments that have a file.
-func (s *Store) listSegments(isSelected func(ID) bool) (Rounds, error) {
-	var segments Rounds
-	for kind, subdirectory := range map[Kind]string{KindBids: bidsDirectory, KindArchive: archiveDirectory} {
-		rounds, err := s.listRounds(subdirectory)
-		if err != nil {
-			return Rounds{}, err
-		}
-		var selected []roundset.Set
-		for _, round := range rounds {
-			if id := (ID{kind, round}); round > 0 && isSelected(id) {
-				selected = append(selected, roundset.Set{id.GetRounds()})
-			}
-		}
-		*segments.getSet(kind) = roundset.FindCovered(selected, 1)
-	}
-	return segments, nil
-}
-
-// recordDivergence must precede the Sync of an inventory that follows forkID. It requires syncMutex.
-func (s *Store) recordDivergence(forkID uint64, commonThrough network.Round, mayDiffer func(ID) bool) error {
-	added, err := s.listSegments(mayDiffer)
+// addSegments must precede the Sync of an inventory that follows forkID.
+func (f *divergenceFile) addSegments(forkID uint64, commonThrough network.Round, mayDiffer func(ID) bool) error {
+	added, err := f.files.listSegments(mayDiffer)
 	if err != nil {
 		return err
 	}
-	earlier := s.divergence.get()
+	earlier := f.get()
 	if len(earlier.segments.Archive) > 0 {
 		commonThrough = min(commonThrough, earlier.commonThrough)
 	}
-	return s.divergence.save(divergence{
+	return f.save(divergence{
 		forkID, commonThrough, Rounds{added.Bids.Union(earlier.segments.Bids), added.Archive.Union(earlier.segments.Archive)},
 	})
 }
@@ -120,7 +91,7 @@ func (s *Store) pruneDivergence() error {
 		view := s.getSegmentView(id)
 		isVerified := view.Fork.ID == next.forkID && s.GetInventory().hasVerified(view, id)
 		// The running hash covers neither bytes beyond the extent nor an original.
-		if isVerified && !s.mayExceedExtent(id) && len(s.listOriginals(id)) == 0 {
+		if isVerified && !s.mayExceedExtent(id) && len(s.files.originals.list(id)) == 0 {
 			next.segments.Archive, hasChanged = next.segments.Archive.Subtract(roundset.Set{id.GetRounds()}), true
 		}
 	}
@@ -132,8 +103,8 @@ func (s *Store) pruneDivergence() error {
 
 // mayExceedExtent reports whether the file of an archive segment or an unsettled round may continue past the applied state.
 func (s *Store) mayExceedExtent(id ID) bool {
-	info, err := s.directory.FS.Stat(s.directory.Join(id.String()))
-	return !errors.Is(err, datadir.ErrNotFound) && (err != nil || uint64(info.Size()) > s.GetExtent(id).Size)
+	size, err := s.files.measureSize(id)
+	return !errors.Is(err, datadir.ErrNotFound) && (err != nil || size > s.GetExtent(id).Size)
 }
 
 // measureCurrentSize returns how many bytes at the start of a file a salvage may take for the current history's.
@@ -231,4 +202,27 @@ func readBefore(ctx context.Context, read RawReader, id ID, offset uint64, maxBy
 		return nil, nil
 	}
 	return read(ctx, id, offset, int(min(uint64(maxBytes), end-offset)))
+}
+
+// InvalidateUnfinalizedSegments makes the next Load take the archive and the unsettled rounds for missing, so that they are verified
+// and indexed again. A settled round was due, and another history of this generation has at most a prefix of its bids.
+func (s *Store) InvalidateUnfinalizedSegments() error {
+	if err := s.invalidateInventories(); err != nil {
+		return err
+	}
+	return errors.Join(s.Sync(), s.index.flushIDs())
+}
+
+func (s *Store) invalidateInventories() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	s.mutex.Lock()
+	// Sequence 0 would make QuarantineDivergedRounds take the inventory for a lost one.
+	limit := func(inventory *Inventory) { inventory.Sequence = min(inventory.Sequence, 1) }
+	limit(&s.held)
+	s.index.limitCoverage(limit)
+	forkID := s.held.ForkID
+	s.mutex.Unlock()
+	// The point at which the histories part is unknown.
+	return s.divergence.addSegments(forkID, 0, func(ID) bool { return true })
 }

@@ -2,11 +2,9 @@ package segment
 
 import (
 	"fmt"
-	"path"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -22,15 +20,15 @@ type expiryMarker struct {
 const expiryMarkerFormat = "expired-%d-%d"
 
 func (m expiryMarker) getName() string {
-	return path.Join(rootName, fmt.Sprintf(expiryMarkerFormat, m.forkID, m.through))
+	return fmt.Sprintf(expiryMarkerFormat, m.forkID, m.through)
 }
 
 // listExpiryMarkers returns several only if directories were copied into each other.
-func listExpiryMarkers(directory *datadir.Directory) (markers []expiryMarker, err error) {
-	names, err := directory.ListFiles(rootName)
+func listExpiryMarkers(files *fileSet) (markers []expiryMarker, err error) {
+	names, err := files.directory.ListFiles(files.root)
 	for _, name := range names {
 		var marker expiryMarker
-		if _, err := fmt.Sscanf(name, expiryMarkerFormat, &marker.forkID, &marker.through); err == nil && path.Base(marker.getName()) == name {
+		if _, err := fmt.Sscanf(name, expiryMarkerFormat, &marker.forkID, &marker.through); err == nil && marker.getName() == name {
 			markers = append(markers, marker)
 		}
 	}
@@ -38,9 +36,9 @@ func listExpiryMarkers(directory *datadir.Directory) (markers []expiryMarker, er
 }
 
 // writeExpiryMarker creates the marker if there is none, and otherwise renames it if isUpdate is set. It never waits for space.
-func writeExpiryMarker(directory *datadir.Directory, marker expiryMarker, isUpdate bool) error {
-	fileSystem, markerPath := directory.GetNonBlockingFS(), directory.Join(marker.getName())
-	switch markers, err := listExpiryMarkers(directory); {
+func writeExpiryMarker(files *fileSet, marker expiryMarker, isUpdate bool) error {
+	fileSystem, markerPath := files.directory.GetNonBlockingFS(), files.directory.Join(files.root, marker.getName())
+	switch markers, err := listExpiryMarkers(files); {
 	case err != nil:
 		return err
 	case len(markers) == 0:
@@ -50,7 +48,7 @@ func writeExpiryMarker(directory *datadir.Directory, marker expiryMarker, isUpda
 		}
 		return file.Close()
 	case isUpdate && markers[0] != marker:
-		return fileSystem.Rename(directory.Join(markers[0].getName()), markerPath)
+		return fileSystem.Rename(files.directory.Join(files.root, markers[0].getName()), markerPath)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ func TestSegmentThatExpiredBeforeACrashIsNotDamage(t *testing.T) {
 	// The second crash comes before the replay has reached the expiry.
 	for crashIndex := range 2 {
 		var err error
-		s, err = Open(s.directory, s.log)
+		s, err = Open(Config{Directory: s.directory, Log: s.log})
 		require.NoError(t, err)
 		require.NoError(t, s.Load(storedView))
 		_, err = countBids(s)
@@ -50,7 +50,7 @@ func runStore(t *testing.T, s *Store) {
 
 func requireRoundFiles(t *testing.T, s *Store, expected ...network.Round) {
 	t.Helper()
-	rounds, err := s.listRounds(bidsDirectory)
+	rounds, err := s.files.listRounds(s.files.getName(bidsDirectory))
 	require.NoError(t, err)
 	require.Equal(t, expected, rounds)
 }
@@ -104,9 +104,9 @@ func TestQuarantinedRoundsExpire(t *testing.T) {
 		retainedID := GetBidsID(testRound + 1)
 		require.NoError(t, s.directory.WriteFile(retainedID.String(), nil))
 		require.NoError(t, s.QuarantineDivergedRounds(View{Fork: Fork{ID: 1}}))
-		names, err := s.directory.ListFiles(rootName)
+		names, err := s.directory.ListFiles(DefaultRoot)
 		require.NoError(t, err)
-		quarantine := path.Join(rootName, names[len(names)-1])
+		quarantine := path.Join(DefaultRoot, names[len(names)-1])
 		// An operator's archive of the directory must not stop the store.
 		require.NoError(t, s.directory.WriteFile(quarantine+".tar", nil))
 
@@ -163,10 +163,10 @@ func TestSegmentThatAFullDiskHasDeletedIsNotDamageAfterAStop(t *testing.T) {
 		require.NoError(t, write.Wait())
 		requireRoundFiles(t, s)
 
-		damage, err := Verify(s.directory, storedView)
+		damage, err := Verify(Config{Directory: s.directory}, storedView)
 		require.NoError(t, err)
 		require.Empty(t, damage)
-		s, err = Open(s.directory, s.log)
+		s, err = Open(Config{Directory: s.directory, Log: s.log})
 		require.NoError(t, err)
 		require.NoError(t, s.Load(storedView))
 		require.Equal(t, network.Round(testRound), s.GetExpiredThrough())
@@ -174,7 +174,7 @@ func TestSegmentThatAFullDiskHasDeletedIsNotDamageAfterAStop(t *testing.T) {
 		// A later generation retains the round again.
 		s.StartFork(1, testRound)
 		require.NoError(t, s.Sync())
-		s, err = Open(s.directory, s.log)
+		s, err = Open(Config{Directory: s.directory, Log: s.log})
 		require.NoError(t, err)
 		require.Zero(t, s.GetExpiredThrough())
 	})

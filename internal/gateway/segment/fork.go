@@ -1,16 +1,7 @@
 package segment
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"path"
-	"regexp"
-	"slices"
-	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -44,11 +35,13 @@ func (s *Store) StartFork(generation uint64, lastRound network.Round) Fork {
 		s.resetExpiry(view.ExpiredThrough)
 	}
 	// This replica has applied the survivor's log itself, so all of that is common.
-	for _, n := range []*Inventory{&s.held, &s.indexed} {
+	followFork := func(n *Inventory) {
 		if n.ForkID != id {
 			n.ForkID, n.Sequence, n.SettledThrough = id, min(n.Sequence, view.Sequence), min(n.SettledThrough, view.SettledThrough)
 		}
 	}
+	followFork(&s.held)
+	s.index.limitCoverage(followFork)
 	return view.Fork
 }
 
@@ -98,7 +91,7 @@ func (s *Store) QuarantineDivergedRounds(view View) error {
 		commonThrough = fork.SettledThrough
 	}
 	if hasDiverged || heldForkID < fork.ID && s.divergence.get().forkID != fork.ID {
-		err := s.recordDivergence(fork.ID, commonThrough, func(id ID) bool { return id.Kind == KindArchive || id.Round > commonThrough })
+		err := s.divergence.addSegments(fork.ID, commonThrough, func(id ID) bool { return id.Kind == KindArchive || id.Round > commonThrough })
 		if err != nil {
 			return s.directory.RecordFailure(err)
 		}
@@ -106,19 +99,9 @@ func (s *Store) QuarantineDivergedRounds(view View) error {
 	if !hasDiverged {
 		return nil
 	}
-	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x%s", rootName, rand.Uint64(), formatForkSuffix(heldForkID))
-	s.log.Warn("this gateway may have bids that the rebuilt group lacks; setting their rounds aside", "directory", directory.Join(name))
-	rounds, err := s.listRounds(bidsDirectory)
-	if err := errors.Join(err, directory.MakeDirectory(name), s.syncSegments(s.unsynced.listSegments(0), nil)); err != nil {
-		return err
-	}
-	for _, round := range rounds {
-		mayDiffer := round > fork.SettledThrough || heldForkID != fork.PreviousID && view.Incomplete.Contains(round)
-		if source := GetBidsID(round).String(); mayDiffer {
-			err = errors.Join(err, directory.FS.Rename(directory.Join(source), directory.Join(name, path.Base(source))))
-		}
-	}
-	return directory.RecordFailure(errors.Join(err, directory.SyncDirectory(name), directory.SyncDirectory(bidsDirectory)))
+	return s.quarantine.moveRounds(heldForkID, func(id ID) bool {
+		return id.Round > fork.SettledThrough || heldForkID != fork.PreviousID && view.Incomplete.Contains(id.Round)
+	})
 }
 
 // QuarantineUnnamedRounds precedes StartFork. A group that is rebuilt from an empty replica
@@ -150,41 +133,24 @@ func (s *Store) copyLongerRounds(forkID uint64) error {
 		return (id.Round > settledThrough || id.Kind == KindArchive && isAhead) && s.mayExceedExtent(id)
 	}
 	s.syncMutex.Lock()
-	err := s.recordDivergence(forkID, settledThrough, isLonger)
+	err := s.divergence.addSegments(forkID, settledThrough, isLonger)
 	s.syncMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x", rootName, rand.Uint64())
-	rounds, err := s.listRounds(bidsDirectory)
-	for i := 0; i < len(rounds) && err == nil; i++ {
-		id := GetBidsID(rounds[i])
-		if !isLonger(id) {
-			continue
-		}
-		source, target := directory.Join(id.String()), directory.Join(name, path.Base(id.String()))
-		s.log.Warn("this gateway may have bids that the rebuilt group lacks; copying their round", "path", target)
-		if err = directory.MakeDirectory(name); err != nil {
-			break
-		}
-		if copyErr := vfs.Copy(directory.FS, source, target); copyErr != nil {
-			err = s.moveRound(id, name, copyErr)
-		}
-		err = errors.Join(err, directory.SyncDirectory(name))
-	}
-	return err
+	return s.quarantine.copyRounds(isLonger, s.moveRound)
 }
 
 // moveRound keeps a file that cannot be copied, and that the next append would overwrite, in subdirectory. It writes
 // the readable part of the applied records to a new file, and leaves the rest to the backfill.
 func (s *Store) moveRound(id ID, subdirectory string, copyErr error) error {
-	directory, target := s.directory, s.directory.Join(subdirectory, path.Base(id.String()))
+	directory, target := s.directory, s.directory.Join(subdirectory, formatRound(id.Round))
 	// After the Sync, neither a buffer nor an open file refers to the original.
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	if err := directory.FS.Rename(directory.Join(id.String()), target); err != nil {
-		return s.recordFailure(id, err)
+	if err := directory.FS.Rename(directory.Join(s.files.getFileName(id)), target); err != nil {
+		return s.files.recordFailure(id, err)
 	}
 	defer func() { _ = s.markDamaged(id, copyErr) }() // It may have expired.
 	if err := directory.SyncDirectory(subdirectory); err != nil {
@@ -205,22 +171,13 @@ func (s *Store) moveRound(id ID, subdirectory string, copyErr error) error {
 	return nil
 }
 
-// formatForkSuffix ends the name of a directory with the quarantined rounds of a fork.
-func formatForkSuffix(forkID uint64) string { return fmt.Sprintf("-fork-%016x", forkID) }
-
-var quarantinePattern = regexp.MustCompile(`^superseded-[0-9a-f]{16}(-fork-[0-9a-f]{16})?$`)
-
 // restoreQuarantinedRounds undoes QuarantineDivergedRounds for a replica that has returned to its own fork,
 // because the rebuilt group was lost before its snapshot was installed.
 func (s *Store) restoreQuarantinedRounds(view View) error {
 	if view.Sequence == 0 {
 		return nil
 	}
-	directory := s.directory
-	names, err := directory.ListFiles(rootName)
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return !quarantinePattern.MatchString(name) || !strings.HasSuffix(name, formatForkSuffix(view.Fork.ID))
-	})
+	names, err := s.quarantine.listDirectories(formatForkSuffix(view.Fork.ID))
 	if err != nil || len(names) == 0 {
 		return err
 	}
@@ -229,44 +186,10 @@ func (s *Store) restoreQuarantinedRounds(view View) error {
 	s.mutex.Lock()
 	s.held = Inventory{ForkID: view.Fork.ID}
 	s.mutex.Unlock()
-	err = s.recordDivergence(view.Fork.ID, view.SettledThrough, func(id ID) bool { return id.Kind == KindArchive })
+	err = s.divergence.addSegments(view.Fork.ID, view.SettledThrough, func(id ID) bool { return id.Kind == KindArchive })
 	s.syncMutex.Unlock()
 	if err := errors.Join(err, s.Sync()); err != nil {
 		return err
 	}
-	for _, name := range names {
-		name = path.Join(rootName, name)
-		s.log.Warn("the rebuilt group is gone; restoring the rounds that were set aside", "directory", directory.Join(name))
-		rounds, err := s.listRounds(name)
-		for _, round := range rounds {
-			target := GetBidsID(round).String()
-			err = errors.Join(err, directory.FS.Rename(directory.Join(name, path.Base(target)), directory.Join(target)))
-		}
-		if err := errors.Join(err, directory.SyncDirectory(bidsDirectory), directory.SyncDirectory(name)); err != nil {
-			return directory.RecordFailure(err)
-		}
-		_ = directory.FS.Remove(directory.Join(name)) // It stays if an operator has put a file there.
-	}
-	return nil
-}
-
-// removeQuarantinedRounds deletes the files of the rounds up to through that QuarantineDivergedRounds has moved.
-// Operators handle those directories, so an error does not stop it.
-func (s *Store) removeQuarantinedRounds(through network.Round) {
-	names, err := s.directory.ListFiles(rootName)
-	for _, name := range names {
-		if !quarantinePattern.MatchString(name) {
-			continue
-		}
-		rounds, listErr := s.listRounds(path.Join(rootName, name))
-		err = cmp.Or(err, listErr)
-		for _, round := range rounds {
-			if round <= through {
-				err = cmp.Or(err, s.directory.FS.Remove(s.directory.Join(rootName, name, path.Base(GetBidsID(round).String()))))
-			}
-		}
-	}
-	if err != nil {
-		s.log.Warn("cannot delete expired rounds from a superseded directory", "error", err)
-	}
+	return s.quarantine.restoreRounds(names)
 }

@@ -23,9 +23,9 @@ func openStoreWithBids(t *testing.T) (*Store, View) {
 }
 
 func isQuarantined(t *testing.T, s *Store) bool {
-	names, err := s.directory.ListFiles(rootName)
+	names, err := s.directory.ListFiles(DefaultRoot)
 	require.NoError(t, err)
-	_, err = s.directory.FS.Stat(s.directory.Join(rootName, names[len(names)-1], path.Base(testID.String())))
+	_, err = s.directory.FS.Stat(s.directory.Join(DefaultRoot, names[len(names)-1], path.Base(testID.String())))
 	return err == nil
 }
 
@@ -81,9 +81,9 @@ func TestExtraBidsAreKeptIfTheirRoundCannotBeCopied(t *testing.T) {
 	require.NoError(t, s.QuarantineUnnamedRounds(1))
 	s.StartFork(1, 0)
 	require.NoError(t, errors.Join(appendBids(s, 10, 11), s.Sync()))
-	names, err := s.directory.ListFiles(rootName)
+	names, err := s.directory.ListFiles(DefaultRoot)
 	require.NoError(t, err)
-	actual, err := s.directory.ReadRawFile(path.Join(rootName, names[len(names)-1], path.Base(testID.String())))
+	actual, err := s.directory.ReadRawFile(path.Join(DefaultRoot, names[len(names)-1], path.Base(testID.String())))
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	hashes, err := s.ReadBidHashes(t.Context(), testRound, 0)

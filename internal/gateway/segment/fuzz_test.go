@@ -13,9 +13,9 @@ import (
 func FuzzReadInventoryFile(f *testing.F) {
 	f.Add((&inventoryFile{1, 2, Inventory{Sequence: 3}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		directory := openStore(t, vfs.NewMem()).directory
-		require.NoError(t, directory.WriteFile(inventoryName, data))
-		if file, err := readInventoryFile(directory); err == nil {
+		files := openStore(t, vfs.NewMem()).files
+		require.NoError(t, files.directory.WriteFile(files.getName(inventoryName), data))
+		if file, err := readInventoryFile(files); err == nil {
 			require.Equal(t, data, file.encode())
 		}
 	})
@@ -36,8 +36,8 @@ func FuzzRecordPayload(f *testing.F) {
 		require.NoError(t, faultfs.RewriteFile(s.directory.FS, s.directory.Join(id.String()), func([]byte) []byte {
 			return appendRecord(nil, id, 0, nil, payload)
 		}))
-		_, _ = s.FindBids(t.Context(), []BidName{{ID: makeBid(0).ID}}) // It trusts the checksum, and must only not panic.
-		findings, err := Verify(s.directory, s.view)
+		_, _ = s.index.FindBids(t.Context(), []BidName{{ID: makeBid(0).ID}}) // It trusts the checksum, and must only not panic.
+		findings, err := Verify(Config{Directory: s.directory}, s.view)
 		require.NoError(t, err)
 		if len(findings) == 0 {
 			requireBidCount(t, s, 1)

@@ -157,7 +157,7 @@ func ParseInventory(data []byte) (Inventory, error) {
 	return inventory, nil
 }
 
-const inventoryName = rootName + "/inventory"
+const inventoryName = "inventory"
 
 // inventoryFile is stored as its two rounds (8 bytes each) and then the inventory.
 type inventoryFile struct {
@@ -172,17 +172,18 @@ func (f *inventoryFile) encode() []byte {
 	return append(binary.BigEndian.AppendUint64(data, uint64(f.expiredThrough)), f.inventory.Encode()...)
 }
 
-func readInventoryFile(directory *datadir.Directory) (file inventoryFile, err error) {
-	data, err := directory.ReadFile(inventoryName)
+func readInventoryFile(files *fileSet) (file inventoryFile, err error) {
+	name := files.getName(inventoryName)
+	data, err := files.directory.ReadFile(name)
 	if err != nil {
 		return file, err
 	}
 	if file.inventory, err = ParseInventory(data[min(16, len(data)):]); err != nil {
-		return file, fmt.Errorf("read %s: %w: %w", inventoryName, datadir.ErrCorrupt, err)
+		return file, fmt.Errorf("read %s: %w: %w", name, datadir.ErrCorrupt, err)
 	}
 	file.removedThrough = network.Round(binary.BigEndian.Uint64(data))
 	file.expiredThrough = network.Round(binary.BigEndian.Uint64(data[8:]))
-	markers, err := listExpiryMarkers(directory)
+	markers, err := listExpiryMarkers(files)
 	for _, marker := range markers {
 		if marker.forkID == file.inventory.ForkID {
 			file.expiredThrough = max(file.expiredThrough, marker.through)

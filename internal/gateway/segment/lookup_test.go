@@ -15,12 +15,12 @@ func TestCrashAfterManySmallRoundsLeavesFewToIndex(t *testing.T) {
 	require.NoError(t, appendBids(s, 0, 1))
 	require.NoError(t, s.FinalizeRound(proof.BidSet{Round: testRound, BidCount: 1}))
 	require.NoError(t, s.FinalizeRound(proof.BidSet{Round: 10_000}))
-	require.NoError(t, s.flushIDsIfDue())
+	require.NoError(t, s.index.flushIDsIfDue())
 	require.NoError(t, s.Sync())
 
 	recovered := openStore(t, disk.LosePowerKeeping(0))
 	require.NoError(t, recovered.Load(s.view))
-	findings, err := recovered.FindBids(t.Context(), []BidName{{ID: makeBid(0).ID}})
+	findings, err := recovered.index.FindBids(t.Context(), []BidName{{ID: makeBid(0).ID}})
 	require.NoError(t, err)
 	require.EqualValues(t, testRound, findings.Records[0].Round)
 }

@@ -10,41 +10,41 @@ import (
 // A round of which no gateway has a whole copy can never be indexed in full, and would stop all bids. So the ID index takes
 // the bids that are intact at any gateway, and FindSurvivingBids does without the others, of which no copy is left.
 
-// partlyIndexedRounds holds the rounds that IndexLostRounds has finished in one generation of the store.
+// partlyIndexedRounds holds the rounds that IndexLostRounds has finished in one version of the index.
 type partlyIndexedRounds struct {
-	rounds     roundset.Set
-	generation uint64
+	rounds  roundset.Set
+	version uint64
 }
 
-// getPartlyIndexedRounds requires the store's mutex.
-func (s *Store) getPartlyIndexedRounds() roundset.Set {
-	if s.partlyIndexed.generation != s.generation {
+// getPartlyIndexedRounds requires the index's mutex.
+func (x *Index) getPartlyIndexedRounds() roundset.Set {
+	if x.partlyIndexed.version != x.version {
 		return nil
 	}
-	return s.partlyIndexed.rounds
+	return x.partlyIndexed.rounds
 }
 
 // IndexLostRounds indexes what this disk and peers have of lost. Each other gateway must be among peers, and have no whole copy.
 // peers return the result of ReadRawStrictly.
-func (s *Store) IndexLostRounds(ctx context.Context, lost roundset.Set, peers []RawReader) error {
-	generation, copies := s.getSegmentView(ID{}).generation, []Copy{{Read: s.ReadRawStrictly}}
+func (x *Index) IndexLostRounds(ctx context.Context, lost roundset.Set, peers []RawReader) error {
+	version, copies := x.getVersion(), []Copy{{Read: x.segments.ReadRawStrictly}}
 	for _, read := range peers {
 		copies = append(copies, Copy{Read: read})
 	}
-	for id := range (Rounds{Bids: lost.Intersect(s.GetUnindexedRounds())}).All() {
-		if err := s.indexIntactBids(ctx, id, copies); err != nil {
+	for id := range (Rounds{Bids: lost.Intersect(x.GetUnindexedRounds())}).All() {
+		if err := x.indexIntactBids(ctx, id, copies); err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		if s.generation == generation {
-			s.partlyIndexed = partlyIndexedRounds{s.getPartlyIndexedRounds().Union(roundset.Set{id.GetRounds()}), generation}
+		x.mutex.Lock()
+		if x.version == version {
+			x.partlyIndexed = partlyIndexedRounds{x.getPartlyIndexedRounds().Union(roundset.Set{id.GetRounds()}), version}
 		}
-		s.mutex.Unlock()
+		x.mutex.Unlock()
 	}
 	return nil
 }
 
-func (s *Store) indexIntactBids(ctx context.Context, id ID, copies []Copy) error {
+func (x *Index) indexIntactBids(ctx context.Context, id ID, copies []Copy) error {
 	for offset := uint64(0); ctx.Err() == nil; {
 		records, isEnd, err := readBestRecords(ctx, copies, id, offset)
 		if err != nil || isEnd {
@@ -52,7 +52,7 @@ func (s *Store) indexIntactBids(ctx context.Context, id ID, copies []Copy) error
 		}
 		for index, payload := range iterateIntactRecords(id, offset, records) {
 			if stored := new(Bid); stored.parse(payload) == nil {
-				s.ids.Add(idindex.ComputeKey(stored.Trader, stored.ID), idindex.Location{Round: id.Round, Offset: offset + uint64(index)})
+				x.ids.Add(idindex.ComputeKey(stored.Trader, stored.ID), idindex.Location{Round: id.Round, Offset: offset + uint64(index)})
 			}
 		}
 		if offset += uint64(len(records)); len(records) == 0 {

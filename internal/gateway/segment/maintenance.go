@@ -30,12 +30,12 @@ func (s *Store) Run(ctx context.Context) error {
 		})
 	}
 	repeat(nil, syncInterval, s.Sync)
-	repeat(s.writeDue, maintenanceInterval, s.writeLongTails)
-	repeat(s.writebackDue, maintenanceInterval, s.writeBack)
-	repeat(s.flushDue, maintenanceInterval, s.flushIDsIfDue)
-	repeat(s.indexingDue, maintenanceInterval, func() error { return s.IndexRounds(ctx) })
+	repeat(s.buffers.writeDue, maintenanceInterval, func() error { return s.buffers.writeTails(writeSize) })
+	repeat(s.files.writebackDue, maintenanceInterval, s.writeBack)
+	repeat(s.index.flushDue, maintenanceInterval, s.index.flushIDsIfDue)
+	repeat(s.index.indexingDue, maintenanceInterval, func() error { return s.index.IndexRounds(ctx) })
 	repeat(nil, maintenanceInterval, func() error { return s.RemoveExpired(ctx) })
-	repeat(nil, maintenanceInterval, func() error { return s.ids.Compact(ctx, s.getSegmentView(ID{}).ExpiredThrough) })
+	repeat(nil, maintenanceInterval, func() error { return s.index.ids.Compact(ctx, s.getSegmentView(ID{}).ExpiredThrough) })
 	tasks.Go(func() error { return s.runScrub(ctx) })
 	return tasks.Wait()
 }

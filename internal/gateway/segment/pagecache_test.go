@@ -61,7 +61,7 @@ func TestInventoryClaimsNothingThatAFailedFsyncLeftInThePageCache(t *testing.T) 
 func TestFailedWritebackBeforeTheSyncIsNoticed(t *testing.T) {
 	s, disk := openStoreWithPageCache(t)
 	require.NoError(t, appendBids(s, 0, writeSize/testRecordSize+1))
-	require.NoError(t, s.writeLongTails())
+	require.NoError(t, s.buffers.writeTails(writeSize))
 	disk.FailWriteback()
 	require.Error(t, s.Sync())
 	require.True(t, s.GetInventory().FindMissing(s.view).Contains(testID))

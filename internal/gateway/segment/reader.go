@@ -6,8 +6,6 @@ import (
 	"io"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -22,16 +20,20 @@ var ErrHashMismatch = fmt.Errorf("%w: the records do not match the replicated ru
 
 // segmentReader reads one segment from its file and its tail, on one goroutine.
 type segmentReader struct {
-	store  *Store
+	files   *fileSet
+	buffers *appendBuffers
+	// salvaged gains id once the reader has met a substitute.
+	salvaged *sync.Map
+
 	id     ID
-	file   vfs.File
+	file   segmentFile
 	buffer *[readSize]byte
 	// lastSubstitute has the hash mask of a salvaged segment.
 	lastSubstitute substitute
 }
 
 func (s *Store) newReader(id ID) *segmentReader {
-	return &segmentReader{store: s, id: id, buffer: readBuffers.Get().(*[readSize]byte)}
+	return &segmentReader{files: s.files, buffers: s.buffers, salvaged: &s.salvaged, id: id, buffer: readBuffers.Get().(*[readSize]byte)}
 }
 
 func (r *segmentReader) close() {
@@ -49,19 +51,12 @@ func (r *segmentReader) closeFile() {
 
 // readAt fills data from offset on, and returns less of it if the file ends.
 func (r *segmentReader) readAt(data []byte, offset uint64) ([]byte, error) {
-	s, fileSize, end := r.store, len(data), offset+uint64(len(data))
-	s.mutex.Lock()
-	if t := s.tails[r.id]; t != nil && t.offset < end && end <= t.offset+uint64(len(t.data)) {
-		start := max(offset, t.offset)
-		fileSize = int(start - offset)
-		copy(data[fileSize:], t.data[start-t.offset:])
-	}
-	s.mutex.Unlock()
+	fileSize := r.buffers.copySuffix(r.id, data, offset)
 	if fileSize == 0 {
 		return data, nil
 	}
 	if r.file == nil {
-		file, err := s.directory.FS.Open(s.directory.Join(r.id.String()))
+		file, err := r.files.openFile(r.id)
 		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", r.id, datadir.ClassifyReadError(err))
 		}

@@ -3,7 +3,6 @@ package segment
 import (
 	"context"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -45,7 +44,9 @@ func (s *Store) LearnExpiry(forkID uint64, through network.Round) {
 func (s *Store) IsDiskFull() bool { return s.directory.IsFull() }
 
 // MeasureUsage describes the file system that holds the bids.
-func (s *Store) MeasureUsage() datadir.Usage { return s.directory.MeasureUsage(bidsDirectory) }
+func (s *Store) MeasureUsage() datadir.Usage {
+	return s.directory.MeasureUsage(s.files.getName(bidsDirectory))
+}
 
 // RemoveExpired deletes the files of expired rounds. One goroutine calls it, usually that of Run.
 //
@@ -53,52 +54,66 @@ func (s *Store) MeasureUsage() datadir.Usage { return s.directory.MeasureUsage(b
 // a crash. On a full disk it cannot wait, because the Sync needs the space, so it updates the expiryMarker instead.
 func (s *Store) RemoveExpired(ctx context.Context) error {
 	s.mutex.Lock()
-	after, through, forkID, isFull := s.removedThrough, s.removableThrough, s.held.ForkID, s.directory.IsFull()
+	marker, isFull := expiryMarker{s.held.ForkID, s.removableThrough}, s.directory.IsFull()
 	if isFull {
-		through = max(s.view.ExpiredThrough, s.knownExpiredThrough)
+		marker.through = max(s.view.ExpiredThrough, s.knownExpiredThrough)
 	}
 	// This comes first, so that a write during the pass lowers it again.
-	s.removedThrough = max(after, through)
+	removedThrough := s.files.raiseRemovedThrough(marker.through)
 	s.mutex.Unlock()
-	if isFull || !s.hasExpiryMarker {
+	for _, name := range s.files.originals.take(s.needsNoOriginal) {
+		if err := s.directory.RemoveFile(name); err != nil {
+			return err
+		}
+	}
+	return s.remover.removeRounds(ctx, removedThrough, marker, isFull)
+}
+
+// needsNoOriginal reports whether the originals of a segment can no longer supply a record.
+func (s *Store) needsNoOriginal(id ID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isSalvaged := s.salvaged.Load(id)
+	return s.view.checkRetained(id) != nil || !isSalvaged && !s.held.Missing.Contains(id) && !s.synced.Missing.Contains(id)
+}
+
+// remover deletes the files of expired rounds, on one goroutine.
+type remover struct {
+	files      *fileSet
+	quarantine quarantine
+	// listedAt is when it last listed the segments.
+	listedAt time.Time
+	// hasMarker is true once it has found or written the expiryMarker.
+	hasMarker bool
+}
+
+// removeRounds deletes the rounds above removedThrough, up to that of marker.
+func (r *remover) removeRounds(ctx context.Context, removedThrough network.Round, marker expiryMarker, isDiskFull bool) error {
+	if isDiskFull || !r.hasMarker {
 		// A failure must not prevent the removals that free the disk.
-		s.hasExpiryMarker = writeExpiryMarker(s.directory, expiryMarker{forkID, through}, isFull) == nil
+		r.hasMarker = writeExpiryMarker(r.files, marker, isDiskFull) == nil
 	}
-	if through > 0 && time.Since(s.listedAt) >= listingInterval {
-		s.removeQuarantinedRounds(through)
+	if marker.through > 0 && time.Since(r.listedAt) >= listingInterval {
+		r.quarantine.removeRounds(marker.through)
 	}
-	if err := s.removeObsoleteOriginals(); err != nil {
-		return err
-	}
-	rounds, err := s.listRemovalCandidates(after, through)
+	rounds, err := r.listRemovalCandidates(removedThrough, marker.through)
 	for i := 0; i < len(rounds) && err == nil; i++ {
 		if err = ctx.Err(); err == nil {
-			s.unsynced.abandonFile(GetBidsID(rounds[i])) // An open file keeps its space.
-			err = s.directory.RemoveFile(GetBidsID(rounds[i]).String())
+			r.files.unsynced.abandonFile(GetBidsID(rounds[i])) // An open file keeps its space.
+			err = r.files.directory.RemoveFile(r.files.getFileName(GetBidsID(rounds[i])))
 		}
 	}
 	return err
 }
 
-func (s *Store) listRemovalCandidates(after, through network.Round) (rounds []network.Round, err error) {
-	if through == 0 || through <= after+maxBlindRemovals && time.Since(s.listedAt) < listingInterval {
+func (r *remover) listRemovalCandidates(after, through network.Round) (rounds []network.Round, err error) {
+	if through == 0 || through <= after+maxBlindRemovals && time.Since(r.listedAt) < listingInterval {
 		for round := after + 1; round <= through; round++ {
 			rounds = append(rounds, round)
 		}
 		return rounds, nil
 	}
-	s.listedAt = time.Now()
-	rounds, err = s.listRounds(bidsDirectory)
+	r.listedAt = time.Now()
+	rounds, err = r.files.listRounds(r.files.getName(bidsDirectory))
 	return slices.DeleteFunc(rounds, func(round network.Round) bool { return round > through }), err
-}
-
-// listRounds returns the rounds that have a file in subdirectory.
-func (s *Store) listRounds(subdirectory string) (rounds []network.Round, err error) {
-	names, err := s.directory.ListFiles(subdirectory)
-	for _, name := range names {
-		if round, err := strconv.ParseUint(name, 10, 64); err == nil {
-			rounds = append(rounds, network.Round(round))
-		}
-	}
-	return rounds, err
 }

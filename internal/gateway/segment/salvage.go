@@ -138,7 +138,7 @@ func (s *Store) Salvage(ctx context.Context, id ID, input SalvageInput) error {
 		return ctx.Err()
 	case keptCount == 0 || !setHashMask(id, data, view.extent) || hashIntactRecords(id, data) == earlierHash:
 		return fmt.Errorf("%w: %s has %d gaps and %d usable records", ErrNotSalvaged, id, len(gaps), keptCount)
-	case s.getSegmentView(id).generation != view.generation:
+	case s.getSegmentView(id).version != view.version:
 		return fmt.Errorf("salvage %s: another state was loaded meanwhile", id)
 	case len(gaps) > 0:
 		s.log.Error("no gateway has a copy of some archive records; keeping the others",
@@ -350,7 +350,7 @@ func setHashMask(id ID, data []byte, expected Extent) bool {
 func (r *segmentReader) applyHashMask(verified *Extent, payload []byte) {
 	if parseLabel(payload).recordType == recordSubstitute {
 		r.lastSubstitute = parseSubstitute(payload[labelSize:])
-		r.store.salvaged.Store(r.id, true)
+		r.salvaged.Store(r.id, true)
 	}
 	if verified.Size == r.lastSubstitute.MaskOffset {
 		subtle.XORBytes(verified.RunningHash[:], verified.RunningHash[:], r.lastSubstitute.HashMask[:])
@@ -409,4 +409,21 @@ func (s *Store) GetSalvagedRounds() (rounds roundset.Set) {
 		return true
 	})
 	return rounds
+}
+
+// listOriginalCopies returns the originals of id as sources of a salvage, unless they may be of a superseded history.
+func (s *Store) listOriginalCopies(id ID, inventory Inventory) (copies []Copy) {
+	if s.divergence.get().segments.Contains(id) {
+		return nil
+	}
+	for _, name := range s.files.originals.list(id) {
+		read := func(_ context.Context, requested ID, offset uint64, maxBytes int) ([]byte, error) {
+			if requested != id {
+				return nil, nil
+			}
+			return s.files.readOriginal(name, offset, maxBytes), nil
+		}
+		copies = append(copies, Copy{Inventory: inventory, Read: read, ReadStrictly: read})
+	}
+	return copies
 }

@@ -44,13 +44,13 @@ type measurement struct {
 func (s *Store) collectEvidence(
 	ctx context.Context, id ID, archive []byte, gaps []gap, copies []Copy, rounds roundset.Set,
 ) (_ *roundEvidence, err error) {
-	e := &roundEvidence{anchoredSets: listAnchoredSets(archive, id), ids: s.ids, indexed: s.getIndexedRounds()}
+	e := &roundEvidence{anchoredSets: listAnchoredSets(archive, id), ids: s.index.ids, indexed: s.index.getIndexedRounds()}
 	unanchored := rounds.Subtract(roundset.CollectRounds(slices.Collect(maps.Keys(e.anchoredSets))))
-	if e.lastOffsets, err = s.ids.FindLastOffsets(ctx, unanchored); err != nil {
+	if e.lastOffsets, err = s.index.ids.FindLastOffsets(ctx, unanchored); err != nil {
 		return nil, err
 	}
 	// The scan may have found the index damaged.
-	e.indexed, e.superseded = e.indexed.Intersect(s.getIndexedRounds()), s.divergence.get().segments.Bids
+	e.indexed, e.superseded = e.indexed.Intersect(s.index.getIndexedRounds()), s.divergence.get().segments.Bids
 	for _, source := range copies {
 		contents := make([][]byte, len(gaps))
 		for i, lost := range gaps {
@@ -136,16 +136,6 @@ func (e *roundEvidence) verifyRound(round network.Round, found measurement) (boo
 
 func (e *roundEvidence) hasCommittedHash(hash network.Hash) bool {
 	return slices.ContainsFunc(e.gapContents, func(contents []byte) bool { return bytes.Contains(contents, hash[:]) })
-}
-
-// getIndexedRounds returns the settled rounds of which the ID index has every bid.
-func (s *Store) getIndexedRounds() roundset.Set {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.ids.HasDamage() {
-		return nil
-	}
-	return roundset.New(max(s.view.ExpiredThrough, s.knownExpiredThrough)+1, s.indexed.SettledThrough).Subtract(s.indexed.Missing.Bids)
 }
 
 // findEarlierEmptyRounds returns those of rounds that are empty for a copy whose substitutes fill all gaps. contents holds its bytes of each.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -15,7 +16,7 @@ import (
 // of its own. It computes the set while the round is retained, and otherwise copies a peer's.
 
 // salvagedBidSetsDirectory holds one file for each round whose settlement a salvage has replaced.
-const salvagedBidSetsDirectory = rootName + "/bid-sets"
+const salvagedBidSetsDirectory = "bid-sets"
 
 // salvagedBidSet is valid for the bids that have RunningHash. A recovery or a later salvage can give the round others.
 type salvagedBidSet struct {
@@ -26,13 +27,13 @@ type salvagedBidSet struct {
 // SalvagedBidSetReader returns the result of ReadSalvagedBidSet at some gateway.
 type SalvagedBidSetReader = func(ctx context.Context, round network.Round) ([]byte, error)
 
-func getSalvagedBidSetName(round network.Round) string {
-	return fmt.Sprintf("%s/%012d", salvagedBidSetsDirectory, round)
+func (f *fileSet) getSalvagedBidSetName(round network.Round) string {
+	return path.Join(f.getName(salvagedBidSetsDirectory), formatRound(round))
 }
 
 // ReadSalvagedBidSet returns the encoded bid set that SaveSalvagedBidSets has stored for round.
 func (s *Store) ReadSalvagedBidSet(_ context.Context, round network.Round) ([]byte, error) {
-	return s.directory.ReadFile(getSalvagedBidSetName(round))
+	return s.directory.ReadFile(s.files.getSalvagedBidSetName(round))
 }
 
 // findSalvagedBidSet returns the first set of readers that describes the bids of extent.
@@ -87,5 +88,5 @@ func (s *Store) saveSalvagedBidSet(ctx context.Context, round network.Round, ext
 	if s.directory.IsFull() {
 		return fmt.Errorf("keep the bid set of round %d: the disk is full", round)
 	}
-	return s.directory.WriteFile(getSalvagedBidSetName(round), data)
+	return s.directory.WriteFile(s.files.getSalvagedBidSetName(round), data)
 }

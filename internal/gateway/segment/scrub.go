@@ -49,12 +49,12 @@ func (s *Store) verifyView(view View, skipped Rounds, report func(id ID, size ui
 // Without includesArchive it reads only the unsettled rounds. It returns the first error that does not show damage.
 func (s *Store) scrubSegments(includesArchive bool, proceed func(size uint64) bool) (failure error) {
 	s.mutex.Lock()
-	view, missing, generation := s.view, s.held.Missing, s.generation
+	view, missing, version := s.view, s.held.Missing, s.version
 	view.Extents = maps.Clone(view.Extents)
 	s.mutex.Unlock()
 	maps.DeleteFunc(view.Extents, func(id ID, _ Extent) bool { return id.Kind == KindArchive && !includesArchive })
 	s.verifyView(view, missing, func(id ID, size uint64, err error) bool {
-		if s.getSegmentView(id).generation != generation {
+		if s.getSegmentView(id).version != version {
 			return false
 		}
 		if datadir.IsLost(err) {
@@ -92,9 +92,10 @@ func (s *Store) runScrub(ctx context.Context) error {
 
 // Verify reads the whole history of a stopped gateway whose stored state has view.
 // Neither a torn write beyond that state nor a segment that awaits its backfill is damage.
-func Verify(directory *datadir.Directory, view View) ([]datadir.Damage, error) {
-	findings, failure := idindex.Verify(directory)
-	damagedSets, err := datadir.VerifyFiles(directory, salvagedBidSetsDirectory)
+func Verify(config Config, view View) ([]datadir.Damage, error) {
+	s := newStore(config)
+	findings, failure := idindex.Verify(s.files.getIndexDirectory())
+	damagedSets, err := datadir.VerifyFiles(s.directory, s.files.getName(salvagedBidSetsDirectory))
 	findings, failure = append(findings, damagedSets...), cmp.Or(failure, err)
 	record := func(name string, err error) bool {
 		if datadir.IsLost(err) {
@@ -105,13 +106,12 @@ func Verify(directory *datadir.Directory, view View) ([]datadir.Damage, error) {
 		return failure == nil
 	}
 	var skipped Rounds
-	if stored, err := readInventoryFile(directory); err == nil {
+	if stored, err := readInventoryFile(s.files); err == nil {
 		skipped, view.ExpiredThrough = stored.inventory.FindMissing(view), max(view.ExpiredThrough, stored.expiredThrough)
 	} else if view.Sequence > 0 || !errors.Is(err, datadir.ErrNotFound) {
-		record(inventoryName, err)
+		record(s.files.getName(inventoryName), err)
 	}
-	s := &Store{directory: directory}
-	s.verifyView(view, skipped, func(id ID, _ uint64, err error) bool { return record(id.String(), err) })
+	s.verifyView(view, skipped, func(id ID, _ uint64, err error) bool { return record(s.files.getFileName(id), err) })
 	slices.SortFunc(findings, func(left, right datadir.Damage) int { return cmp.Compare(left.File, right.File) })
 	return findings, failure
 }

@@ -3,7 +3,6 @@ package segment
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 	"iter"
 	"slices"
@@ -14,9 +13,8 @@ import (
 )
 
 const (
-	rootName         = "history"
-	bidsDirectory    = rootName + "/bids"
-	archiveDirectory = rootName + "/archive"
+	// DefaultRoot is the subdirectory of the data directory that holds the rounds of a market.
+	DefaultRoot = "history"
 
 	// ArchiveRoundCount rounds share an archive segment, which is 5 MB with 64 keypers.
 	ArchiveRoundCount = 1024
@@ -63,13 +61,8 @@ func (id ID) GetRounds() roundset.Range {
 	return roundset.Range{First: id.Round, Last: id.Round}
 }
 
-// String returns the name of the segment's file in the data directory.
-func (id ID) String() string {
-	if id.Kind == KindArchive {
-		return fmt.Sprintf("%s/%012d", archiveDirectory, id.Round)
-	}
-	return fmt.Sprintf("%s/%012d", bidsDirectory, id.Round)
-}
+// String returns the name of the segment's own file under DefaultRoot.
+func (id ID) String() string { return getFileName(DefaultRoot, id) }
 
 // Extent describes the records of a segment. It is equal at every replica, and its zero value is an empty segment.
 type Extent struct {

@@ -43,9 +43,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -59,120 +57,115 @@ var (
 	ErrExpired = errors.New("bids are past their retention")
 )
 
-// Store is safe for concurrent use, except that one goroutine calls Load, the appends, FinalizeRound and Expire.
+// Config is what a Store needs from its gateway.
+type Config struct {
+	Directory *datadir.Directory
+	// Root is the store's subdirectory, or empty for DefaultRoot. Stores with different roots share nothing.
+	Root string
+	Log  *slog.Logger
+}
+
+// Store knows what the segments must hold and which of them this disk lacks. Its parts own the files and the ID index.
+// It is safe for concurrent use, except that one goroutine calls Load, the appends, FinalizeRound and Expire.
 type Store struct {
 	directory  *datadir.Directory
 	log        *slog.Logger
-	ids        *idindex.Index
+	files      *fileSet
+	buffers    *appendBuffers
+	index      *Index
 	tables     tableCache
 	divergence divergenceFile
+	quarantine quarantine
+	remover    remover
 	// salvaged has the ID of each segment that is known to hold a substitute.
 	salvaged sync.Map
 
 	// mutex is never held during I/O, so a full or slow disk blocks no reader.
 	mutex sync.Mutex
 	view  View
-	// generation changes when segments may have gained holes, or the ID index gaps, without an append.
-	generation uint64
-	// held describes the segments, including what is not synced, and indexed the ID index.
-	held, synced, indexed Inventory
-	partlyIndexed         partlyIndexedRounds
-	// flushedThrough is the settled round of the ID index's last checkpoint.
-	flushedThrough network.Round
-	// originals holds the names in unreadableDirectory.
-	originals map[ID][]string
-	// tails holds the segments that have changed since the last Sync.
-	tails map[ID]*tail
-	// bufferedBytes is the size of all tails.
-	bufferedBytes int
-	// The files of the rounds up to removedThrough are gone. The stored inventory has the expiry of removableThrough.
-	removedThrough, removableThrough network.Round
+	// version changes when segments may have gained holes without an append.
+	version uint64
+	// held describes the segments, including what is not synced.
+	held, synced Inventory
+	// The stored inventory has the expiry of removableThrough.
+	removableThrough network.Round
 	// The rounds up to knownExpiredThrough may have no file, although the view retains them until the log is applied.
 	knownExpiredThrough network.Round
 	fetcher             func(context.Context, ID) error
 
-	damageCount atomic.Uint64
-	unsynced    unsyncedFiles
-	// hasNewWrites is true if a file may have been created since the directories were synced.
-	hasNewWrites atomic.Bool
-	// listedAt is when RemoveExpired last listed the segments.
-	listedAt time.Time
-	// hasExpiryMarker is true once RemoveExpired has found or written the marker.
-	hasExpiryMarker bool
+	damageCount    atomic.Uint64
+	missingChanged wakeup.Broadcast
 
-	// fileMutex keeps writes out while keepOriginal replaces a file.
-	fileMutex       sync.RWMutex
 	syncMutex       sync.Mutex
 	storedInventory []byte
-	flushMutex      sync.Mutex
-
-	missingChanged wakeup.Broadcast
-	// These wake the goroutines of Run.
-	writeDue, writebackDue, flushDue, indexingDue chan struct{}
 }
 
-// Open opens or creates the history of directory. It reads no segment.
-func Open(directory *datadir.Directory, log *slog.Logger) (*Store, error) {
+// newStore returns a store that can only read its files.
+func newStore(config Config) *Store {
+	files := newFileSet(config)
 	s := &Store{
-		directory: directory, log: log, view: View{Extents: map[ID]Extent{}}, tails: map[ID]*tail{},
-		unsynced:     unsyncedFiles{files: map[ID]*unsyncedFile{}},
-		writeDue:     make(chan struct{}, 1),
-		writebackDue: make(chan struct{}, 1), flushDue: make(chan struct{}, 1), indexingDue: make(chan struct{}, 1),
+		directory: config.Directory, log: config.Log, files: files, view: View{Extents: map[ID]Extent{}},
+		divergence: divergenceFile{files: files}, quarantine: quarantine{files, config.Log},
 	}
+	s.buffers = &appendBuffers{directory: s.directory, writeRange: s.writeRange, writeDue: make(chan struct{}, 1), tails: map[ID]*tail{}}
+	s.remover, files.reportReplaced = remover{files: files, quarantine: s.quarantine}, s.markReplaced
+	return s
+}
+
+// Open opens or creates a store. It reads no segment.
+func Open(config Config) (*Store, error) {
+	s := newStore(config)
 	if err := s.openFiles(); err != nil {
-		return nil, fmt.Errorf("open history: %w", err)
+		return nil, fmt.Errorf("open %s: %w", s.files.root, err)
 	}
 	return s, nil
 }
 
-func (s *Store) openFiles() (err error) {
-	directory := s.directory
-	// MakeDirectory would list the segments, which takes longer the more there are.
-	err = errors.Join(directory.MakeDirectory(rootName), directory.FS.MkdirAll(directory.Join(bidsDirectory), 0o700),
-		directory.FS.MkdirAll(directory.Join(archiveDirectory), 0o700), directory.SyncDirectory(rootName))
-	if err != nil {
+func (s *Store) openFiles() error {
+	if err := s.files.createDirectories(); err != nil {
 		return err
 	}
-	stored, err := readInventoryFile(directory)
+	stored, err := readInventoryFile(s.files)
 	if err != nil && !datadir.IsLost(err) {
 		return err
 	}
-	// A lost inventory or checkpoint claims nothing, so the segments are verified or indexed again.
-	s.held, s.synced, s.removedThrough = stored.inventory, stored.inventory, stored.removedThrough
-	s.knownExpiredThrough = stored.expiredThrough
-	if err == nil {
+	// A lost inventory claims nothing, so the segments are verified again.
+	s.held, s.synced, s.knownExpiredThrough = stored.inventory, stored.inventory, stored.expiredThrough
+	if s.files.raiseRemovedThrough(stored.removedThrough); err == nil {
 		s.storedInventory = stored.encode()
 	}
-	if err := errors.Join(s.loadOriginals(), s.loadDivergence()); err != nil {
+	replaced, err := s.files.loadOriginals()
+	if err := errors.Join(err, s.divergence.load(s.held.ForkID)); err != nil {
 		return err
 	}
-	var checkpoint []byte
-	s.ids, checkpoint, err = idindex.Open(directory)
-	s.indexed, _ = ParseInventory(checkpoint)
-	s.flushedThrough = s.indexed.SettledThrough
+	for _, id := range replaced {
+		s.addMissing(id) // A crash may have preceded the Sync of that.
+	}
+	s.index, err = openIndex(s.files.getIndexDirectory(), s, s.log)
 	return err
 }
+
+// GetIndex returns the index of the store's bid IDs.
+func (s *Store) GetIndex() *Index { return s.index }
 
 // Close syncs the segments and the ID index. Run must have returned.
 func (s *Store) Close() error {
 	defer func() {
-		for _, id := range s.unsynced.listSegments(0) {
-			s.unsynced.abandonFile(id) // Only a failure leaves any.
+		for _, id := range s.files.unsynced.listSegments(0) {
+			s.files.unsynced.abandonFile(id) // Only a failure leaves any.
 		}
 	}()
 	if s.directory.GetFailure() != nil {
-		return s.ids.Close()
+		return s.index.ids.Close()
 	}
-	return errors.Join(s.Sync(), s.flushIDs(), s.ids.Close())
+	return errors.Join(s.Sync(), s.index.flushIDs(), s.index.ids.Close())
 }
 
 // Load replaces the view after a start or a snapshot. The view may be older or newer than the files.
 func (s *Store) Load(view View) error {
 	// A buffer can hold only one contiguous range, and the next append may be elsewhere.
-	for id, buffered := range s.listTails() {
-		if err := s.writeTail(id, buffered); err != nil {
-			return err
-		}
+	if err := s.buffers.writeTails(0); err != nil {
+		return err
 	}
 	if err := errors.Join(s.restoreQuarantinedRounds(view), s.QuarantineDivergedRounds(view)); err != nil {
 		return err
@@ -182,15 +175,13 @@ func (s *Store) Load(view View) error {
 	s.view = view
 	s.view.Extents = make(map[ID]Extent, len(view.Extents))
 	maps.Copy(s.view.Extents, view.Extents)
-	s.generation++
+	s.version++
 	s.held.skipTo(view)
-	s.indexed.skipTo(view)
-	s.indexed.Missing.Archive = nil
-	s.removedThrough = min(s.removedThrough, view.ExpiredThrough)
+	s.index.load(view)
+	s.files.lowerRemovedThrough(view.ExpiredThrough)
 	s.removableThrough = min(s.removableThrough, view.ExpiredThrough)
 	s.tables.clear()
 	s.missingChanged.Notify()
-	wakeup.Signal(s.indexingDue)
 	return nil
 }
 
@@ -222,14 +213,7 @@ func (s *Store) WatchMissing() <-chan struct{} { return s.missingChanged.GetChan
 func (s *Store) IsComplete() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.held.Missing.IsEmpty() && s.indexed.Missing.IsEmpty()
-}
-
-// GetUnindexedRounds returns the rounds that the ID index lacks, except those that IndexLostRounds has finished.
-func (s *Store) GetUnindexedRounds() roundset.Set {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.indexed.Missing.Bids.Subtract(s.getPartlyIndexedRounds())
+	return s.held.Missing.IsEmpty() && s.index.isComplete()
 }
 
 // IsApplied reports whether the applied state includes the record at offset, so that no later command writes it.
@@ -280,4 +264,21 @@ func CheckRetained(round, expiredThrough network.Round) error {
 		return fmt.Errorf("round %d: %w; the oldest retained round is %d", round, ErrExpired, expiredThrough+1)
 	}
 	return nil
+}
+
+// addMissing requires the store's mutex.
+func (s *Store) addMissing(id ID) {
+	for _, missing := range []*roundset.Set{s.held.Missing.getSet(id.Kind), s.synced.Missing.getSet(id.Kind)} {
+		*missing = missing.Union(roundset.Set{id.GetRounds()})
+	}
+}
+
+// markReplaced follows the replacement of a file by a copy with holes.
+func (s *Store) markReplaced(id ID) {
+	_ = s.markDamaged(id, fmt.Errorf("write %s: a block is unreadable", id)) // It may have expired.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.version++ // A repair may have verified the original.
+	s.index.invalidateLookups()
+	s.addMissing(id)
 }

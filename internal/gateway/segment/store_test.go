@@ -33,7 +33,7 @@ const (
 var testID = GetBidsID(testRound)
 
 func openStore(t testing.TB, fileSystem vfs.FS) *Store {
-	s, err := Open(datadirtest.Open(t, fileSystem), slog.New(slog.DiscardHandler))
+	s, err := Open(Config{Directory: datadirtest.Open(t, fileSystem), Log: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	return s
 }
@@ -106,7 +106,7 @@ func TestFiveDamagedReplicasRepairEachOtherByRange(t *testing.T) {
 		stores = append(stores, s)
 	}
 	for index, s := range stores {
-		findings, err := Verify(s.directory, s.view)
+		findings, err := Verify(Config{Directory: s.directory}, s.view)
 		require.NoError(t, err)
 		require.Len(t, findings, 1)
 		if index == 1 {
@@ -160,7 +160,7 @@ func TestRepairSyncsWhatAKilledProcessHasWritten(t *testing.T) {
 	requireBidCount(t, killed, 3)
 
 	// The segment is only in the page cache, where the next process finds it whole.
-	restarted, err := Open(killed.directory, killed.log)
+	restarted, err := Open(Config{Directory: killed.directory, Log: killed.log})
 	require.NoError(t, err)
 	require.NoError(t, restarted.Load(peer.view))
 	require.NoError(t, restarted.Repair(t.Context(), testID, nil))
@@ -222,7 +222,7 @@ func TestFullDiskBlocksNoReadAndLosesNoAppend(t *testing.T) {
 		return nil
 	})
 	requireBidCount(t, s, tailSize/testRecordSize+1)
-	findings, err := s.FindBids(t.Context(), []BidName{{ID: makeBid(7).ID}})
+	findings, err := s.index.FindBids(t.Context(), []BidName{{ID: makeBid(7).ID}})
 	require.NoError(t, err)
 	require.Equal(t, makeBid(7).ComputeHash(), findings.Records[0].Hash)
 
@@ -249,7 +249,7 @@ func TestRunScrubsAndDeletesExpiredSegments(t *testing.T) {
 		s.Expire(testRound)
 		time.Sleep(2 * syncInterval)
 		require.True(t, s.IsComplete())
-		names, err := s.directory.ListFiles(bidsDirectory)
+		names, err := s.directory.ListFiles(s.files.getName(bidsDirectory))
 		require.NoError(t, err)
 		require.Empty(t, names)
 	})

@@ -59,13 +59,13 @@ func (c *tableCache) clear() { c.entries.Clear() }
 func (c *tableCache) remove(id ID) { c.entries.Remove(id) }
 
 // loadTable returns a table that covers at least extent. It verifies only the records that the cached one lacks.
-func (r *segmentReader) loadTable(extent Extent) (loaded table, err error) {
+func (c *tableCache) loadTable(r *segmentReader, extent Extent) (loaded table, err error) {
 	if extent.Count == 0 {
 		return table{}, nil
 	}
 	limits := costcache.Limits{Count: maxCachedTables, IdleSize: maxCachedRecords, Size: maxBusyRecords}
 	// A load hashes the whole segment, and reads at least a block.
-	r.store.tables.entries.Use(r.id, extent.Count, extent.Size+datadir.BlockSize, limits, func(cached *cachedTable) {
+	c.entries.Use(r.id, extent.Count, extent.Size+datadir.BlockSize, limits, func(cached *cachedTable) {
 		loaded, err = r.extendTable(cached, extent)
 	})
 	return loaded, err
@@ -112,7 +112,7 @@ func (s *Store) readSegment(ctx context.Context, id ID, read func(*segmentReader
 	return s.retryAfterRepair(ctx, id, func() error {
 		reader := s.newReader(id)
 		defer reader.close()
-		loaded, err := reader.loadTable(extent)
+		loaded, err := s.tables.loadTable(reader, extent)
 		if err != nil {
 			return err
 		}

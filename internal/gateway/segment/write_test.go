@@ -15,11 +15,11 @@ func TestBackgroundWritesDuringAppendsLoseNoBid(t *testing.T) {
 	for end := 2 * bidsPerWrite; end <= 8*bidsPerWrite; end += bidsPerWrite {
 		var writer sync.WaitGroup
 		var writeErr error
-		writer.Go(func() { writeErr = s.writeLongTails() })
+		writer.Go(func() { writeErr = s.buffers.writeTails(writeSize) })
 		require.NoError(t, appendBids(s, end-bidsPerWrite, end))
 		requireBidCount(t, s, end)
 		writer.Wait()
 		require.NoError(t, writeErr)
-		require.LessOrEqual(t, len(s.tails[testID].data), writeSize+bidsPerWrite*testRecordSize)
+		require.LessOrEqual(t, len(s.buffers.tails[testID].data), writeSize+bidsPerWrite*testRecordSize)
 	}
 }

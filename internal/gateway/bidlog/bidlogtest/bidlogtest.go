@@ -94,7 +94,7 @@ func (r *Replica) Restart() {
 		require.NoError(r.cluster.t, r.History.Close())
 	}
 	var err error
-	r.History, err = segment.Open(r.Directory, slog.New(slog.DiscardHandler))
+	r.History, err = segment.Open(segment.Config{Directory: r.Directory, Log: slog.New(slog.DiscardHandler)})
 	require.NoError(r.cluster.t, err)
 	r.machine = bidlog.NewMachine(r.History)
 	require.NoError(r.cluster.t, r.machine.Load(r.Store))

@@ -46,5 +46,5 @@ func (r *Replica) Backfill(peers ...*Replica) {
 		require.NoError(r.cluster.t, repairSegment(context.Background(), id))
 	}
 	r.History.SetFetcher(nil)
-	require.NoError(r.cluster.t, r.History.IndexRounds(context.Background()))
+	require.NoError(r.cluster.t, r.History.GetIndex().IndexRounds(context.Background()))
 }

@@ -16,8 +16,8 @@ func FuzzReadManifest(f *testing.F) {
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		directory := datadirtest.Open(t, vfs.NewMem())
-		require.NoError(t, directory.MakeDirectory(Subdirectory))
-		require.NoError(t, directory.WriteFile(manifestName, data))
+		require.NoError(t, directory.MakeDirectory(testSubdirectory))
+		require.NoError(t, directory.WriteFile(Directory{directory, testSubdirectory}.getManifestName(), data))
 		index, _ := openIndex(t, directory)
 		require.Equal(t, len(index.runs) > 0, index.HasDamage(), "no listed run has a file")
 	})
@@ -36,7 +36,7 @@ func FuzzDamagedRun(f *testing.F) {
 		}
 		index.Freeze()
 		require.NoError(t, index.Flush(nil))
-		require.NoError(t, faultfs.RewriteFile(directory.FS, directory.Join(index.runs[0].getName()), func(data []byte) []byte {
+		require.NoError(t, faultfs.RewriteFile(directory.FS, directory.Join(index.runs[0].getName(index.directory)), func(data []byte) []byte {
 			copy(data[int(offset)%len(data):], patch)
 			return data[:min(len(data), int(fileSize))]
 		}))

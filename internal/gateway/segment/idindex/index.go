@@ -26,18 +26,21 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
-// Subdirectory holds the runs and the manifest.
-const Subdirectory = "history/ids"
+// Directory is the subdirectory of a data directory that holds the runs and the manifest.
+type Directory struct {
+	*datadir.Directory
+	Subdirectory string
+}
 
 // FlushCount is the number of entries in memory at which the owner should call Freeze and Flush.
 const FlushCount = 1 << 17
 
 // The manifest is: run count (4) | runSummary... | the owner's checkpoint.
-const manifestName = Subdirectory + "/manifest"
+func (d Directory) getManifestName() string { return d.Subdirectory + "/manifest" }
 
 // Index is safe for concurrent use, except that one goroutine at a time calls Freeze and then Flush, and one Compact.
 type Index struct {
-	directory *datadir.Directory
+	directory Directory
 	cache     *pageCache
 
 	memoryMutex    sync.RWMutex
@@ -54,8 +57,8 @@ type Index struct {
 
 // Open returns the index with the checkpoint of its last Flush. If the manifest
 // is absent or damaged, the index is empty and the checkpoint is nil.
-func Open(directory *datadir.Directory) (index *Index, checkpoint []byte, err error) {
-	if err := directory.MakeDirectory(Subdirectory); err != nil {
+func Open(directory Directory) (index *Index, checkpoint []byte, err error) {
+	if err := directory.MakeDirectory(directory.Subdirectory); err != nil {
 		return nil, nil, err
 	}
 	summaries, checkpoint, err := readManifest(directory)
@@ -76,13 +79,13 @@ func Open(directory *datadir.Directory) (index *Index, checkpoint []byte, err er
 	return index, checkpoint, nil
 }
 
-func readManifest(directory *datadir.Directory) (summaries []runSummary, checkpoint []byte, err error) {
-	data, err := directory.ReadFile(manifestName)
+func readManifest(directory Directory) (summaries []runSummary, checkpoint []byte, err error) {
+	data, err := directory.ReadFile(directory.getManifestName())
 	if err != nil {
 		return nil, nil, err
 	}
 	if len(data) < 4 || int(binary.BigEndian.Uint32(data)) > (len(data)-4)/binary.Size(runSummary{}) {
-		return nil, nil, fmt.Errorf("read %s: %w: the list of runs is truncated", manifestName, datadir.ErrCorrupt)
+		return nil, nil, fmt.Errorf("read %s: %w: the list of runs is truncated", directory.getManifestName(), datadir.ErrCorrupt)
 	}
 	summaries = make([]runSummary, binary.BigEndian.Uint32(data))
 	size, err := binary.Decode(data[4:], binary.BigEndian, summaries)
@@ -90,10 +93,10 @@ func readManifest(directory *datadir.Directory) (summaries []runSummary, checkpo
 }
 
 func (x *Index) removeUnlistedRuns() error {
-	names, err := x.directory.ListFiles(Subdirectory)
+	names, err := x.directory.ListFiles(x.directory.Subdirectory)
 	for _, name := range names {
-		name = Subdirectory + "/" + name
-		isListed := slices.ContainsFunc(x.runs, func(r *run) bool { return r.getName() == name })
+		name = x.directory.Subdirectory + "/" + name
+		isListed := slices.ContainsFunc(x.runs, func(r *run) bool { return r.getName(x.directory) == name })
 		if strings.HasSuffix(name, runSuffix) && !isListed {
 			err = errors.Join(err, x.directory.RemoveFile(name))
 		}
@@ -141,7 +144,7 @@ func (x *Index) Find(key Key) (locations []Location, err error) {
 		switch {
 		case r.isDropped.Load():
 		case r.isDamaged.Load():
-			return nil, fmt.Errorf("read %s: %w", r.getName(), datadir.ErrCorrupt)
+			return nil, fmt.Errorf("read %s: %w", r.getName(x.directory), datadir.ErrCorrupt)
 		case !r.isInGap(key) && !r.isFilteredOut(probe):
 			r.searchCount.Add(1)
 			if locations, err = r.find(x.cache, r.PageCount-1, key, locations); err != nil {
@@ -222,30 +225,30 @@ func (x *Index) replaceRuns(added []*run, isObsolete func(*run) bool, checkpoint
 	if err != nil {
 		return err
 	}
-	if err := x.directory.WriteFile(manifestName, append(manifest, x.checkpoint...)); err != nil {
+	if err := x.directory.WriteFile(x.directory.getManifestName(), append(manifest, x.checkpoint...)); err != nil {
 		return err
 	}
 	x.runsMutex.Lock()
 	x.runs = kept
 	x.runsMutex.Unlock()
 	for _, r := range obsolete {
-		err = errors.Join(err, r.close(), x.directory.RemoveFile(r.getName()))
+		err = errors.Join(err, r.close(), x.directory.RemoveFile(r.getName(x.directory)))
 	}
 	return err
 }
 
 // Verify reads every page of a stopped gateway's index.
-func Verify(directory *datadir.Directory) (findings []datadir.Damage, err error) {
+func Verify(directory Directory) (findings []datadir.Damage, err error) {
 	summaries, _, err := readManifest(directory)
 	if errors.Is(err, datadir.ErrCorrupt) {
-		return []datadir.Damage{datadir.NewDamage(manifestName, err)}, nil
+		return []datadir.Damage{datadir.NewDamage(directory.getManifestName(), err)}, nil
 	}
 	if err != nil && !errors.Is(err, datadir.ErrNotFound) {
 		return nil, err
 	}
 	for _, summary := range summaries {
 		if err := verifyRun(directory, summary); datadir.IsLost(err) {
-			findings = append(findings, datadir.NewDamage(summary.getName(), err))
+			findings = append(findings, datadir.NewDamage(summary.getName(directory), err))
 		} else if err != nil {
 			return nil, err
 		}
@@ -253,7 +256,7 @@ func Verify(directory *datadir.Directory) (findings []datadir.Damage, err error)
 	return findings, nil
 }
 
-func verifyRun(directory *datadir.Directory, summary runSummary) error {
+func verifyRun(directory Directory, summary runSummary) error {
 	r, err := openRun(directory, summary)
 	if err != nil {
 		return err

@@ -28,7 +28,7 @@ func makeKey(number int) Key {
 }
 
 func openIndex(t testing.TB, directory *datadir.Directory) (*Index, []byte) {
-	index, checkpoint, err := Open(directory)
+	index, checkpoint, err := Open(Directory{directory, testSubdirectory})
 	require.NoError(t, err)
 	return index, checkpoint
 }
@@ -63,7 +63,7 @@ func TestFindMatchesAMapThroughFlushesMergesAndExpiry(t *testing.T) {
 		require.Equal(t, expected[number], found, "key %d", number)
 	}
 	require.NoError(t, index.Compact(t.Context(), baseRound+100))
-	names, err := directory.ListFiles(Subdirectory)
+	names, err := directory.ListFiles(testSubdirectory)
 	require.NoError(t, err)
 	require.Equal(t, []string{"manifest"}, names)
 }
@@ -76,7 +76,7 @@ func TestIndexHoldsWhatItsCheckpointCoversAfterAnyFault(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		index, _, err := Open(directory)
+		index, _, err := Open(Directory{directory, testSubdirectory})
 		for number := 1; number <= mergeWidth+1 && err == nil; number++ {
 			index.Add(makeKey(number), Location{Round: network.Round(number)})
 			index.Freeze()
@@ -88,7 +88,7 @@ func TestIndexHoldsWhatItsCheckpointCoversAfterAnyFault(t *testing.T) {
 		return err
 	}, func(recovered vfs.FS) {
 		directory := datadirtest.Open(t, recovered)
-		datadirtest.RequireNoDamage(t, directory, Verify)
+		datadirtest.RequireNoDamage(t, directory, verifyIndex)
 		index, checkpoint := openIndex(t, directory)
 		require.GreaterOrEqual(t, len(checkpoint), flushedCount)
 		for number := 1; number <= len(checkpoint); number++ {
@@ -114,8 +114,8 @@ func TestDamagedRunFailsLookupsUntilItsRoundsAreReported(t *testing.T) {
 			index.Add(makeKey(2), Location{Round: 7})
 			index.Freeze()
 			require.NoError(t, index.Flush([]byte{1}))
-			require.NoError(t, damage(directory.FS, directory.Join(index.runs[0].getName())))
-			findings, err := Verify(directory)
+			require.NoError(t, damage(directory.FS, directory.Join(index.runs[0].getName(index.directory))))
+			findings, err := Verify(Directory{directory, testSubdirectory})
 			require.NoError(t, err)
 			require.Len(t, findings, 1)
 			index, _ = openIndex(t, directory)
@@ -123,7 +123,7 @@ func TestDamagedRunFailsLookupsUntilItsRoundsAreReported(t *testing.T) {
 			require.ErrorIs(t, err, datadir.ErrCorrupt)
 			require.Equal(t, roundset.New(3, 7), index.Freeze())
 			require.NoError(t, index.Flush([]byte{2}))
-			datadirtest.RequireNoDamage(t, directory, Verify)
+			datadirtest.RequireNoDamage(t, directory, verifyIndex)
 		})
 	}
 }
@@ -221,4 +221,10 @@ func BenchmarkFind(b *testing.B) {
 			}
 		})
 	}
+}
+
+const testSubdirectory = "ids"
+
+func verifyIndex(directory *datadir.Directory) ([]datadir.Damage, error) {
+	return Verify(Directory{directory, testSubdirectory})
 }

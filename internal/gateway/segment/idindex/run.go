@@ -44,8 +44,8 @@ type runSummary struct {
 	FirstRound, LastRound     network.Round
 }
 
-func (s *runSummary) getName() string {
-	return fmt.Sprintf("%s/%016x%s", Subdirectory, s.ID, runSuffix)
+func (s *runSummary) getName(directory Directory) string {
+	return fmt.Sprintf("%s/%016x%s", directory.Subdirectory, s.ID, runSuffix)
 }
 
 // getPageID returns the value that a page's header must hold, which exposes a misplaced page.
@@ -53,7 +53,7 @@ func (s *runSummary) getPageID(pageIndex uint64) uint64 { return s.ID + pageInde
 
 type run struct {
 	runSummary
-	directory *datadir.Directory
+	directory Directory
 	// file is nil if the file is absent.
 	file      vfs.File
 	isDamaged atomic.Bool
@@ -92,9 +92,9 @@ func (r *run) rememberGap(p *page, pageIndex uint64, index int) {
 	}
 }
 
-func openRun(directory *datadir.Directory, summary runSummary) (*run, error) {
+func openRun(directory Directory, summary runSummary) (*run, error) {
 	r := &run{runSummary: summary, directory: directory}
-	file, err := directory.FS.Open(directory.Join(summary.getName()))
+	file, err := directory.FS.Open(directory.Join(summary.getName(directory)))
 	switch {
 	case err == nil:
 		r.file = file
@@ -129,7 +129,7 @@ func (r *run) checkPage(p *page, pageIndex uint64, err error) error {
 	if datadir.IsLost(err) {
 		r.isDamaged.Store(true)
 	}
-	return fmt.Errorf("read %s: page %d: %w", r.getName(), pageIndex, err)
+	return fmt.Errorf("read %s: page %d: %w", r.getName(r.directory), pageIndex, err)
 }
 
 // pageCache maps each page to one slot, so a lookup allocates nothing and a miss blocks only that slot.
@@ -214,7 +214,7 @@ func (r *runReader) advance() (bool, error) {
 
 // runWriter writes ascending entries as a run, with one page of memory for each level of the tree.
 type runWriter struct {
-	directory *datadir.Directory
+	directory Directory
 	summary   runSummary
 	file      vfs.File
 	output    *bufio.Writer
@@ -222,10 +222,10 @@ type runWriter struct {
 	last      entry
 }
 
-func createRun(directory *datadir.Directory) (*runWriter, error) {
+func createRun(directory Directory) (*runWriter, error) {
 	// The ID's range keeps every page ID from being 0, which marks an empty cache slot.
 	w := &runWriter{directory: directory, summary: runSummary{ID: rand.Uint64()>>1 + 1, FirstRound: math.MaxUint64}}
-	file, err := directory.FS.Create(directory.Join(w.summary.getName()), datadir.CategoryBulk)
+	file, err := directory.FS.Create(directory.Join(w.summary.getName(directory)), datadir.CategoryBulk)
 	if err != nil {
 		return nil, err
 	}
@@ -280,14 +280,14 @@ func (w *runWriter) finish() ([]*run, error) {
 			w.addAtLevel(level+1, reference)
 		}
 	}
-	err := errors.Join(w.output.Flush(), w.file.Sync(), w.file.Close(), w.directory.SyncDirectory(Subdirectory))
+	err := errors.Join(w.output.Flush(), w.file.Sync(), w.file.Close(), w.directory.SyncDirectory(w.directory.Subdirectory))
 	if err != nil {
-		return nil, fmt.Errorf("write %s: %w", w.summary.getName(), err)
+		return nil, fmt.Errorf("write %s: %w", w.summary.getName(w.directory), err)
 	}
 	written, err := openRun(w.directory, w.summary)
 	return []*run{written}, err
 }
 
 func (w *runWriter) discard() error {
-	return errors.Join(w.file.Close(), w.directory.RemoveFile(w.summary.getName()))
+	return errors.Join(w.file.Close(), w.directory.RemoveFile(w.summary.getName(w.directory)))
 }

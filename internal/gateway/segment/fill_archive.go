@@ -16,48 +16,48 @@ type chunk struct {
 
 // fillArchive makes an archive segment's file match extent. It writes nothing before the running hash has matched,
 // because a later salvage would keep any record in the file, also one that a peer of another generation has supplied.
-func (s *Store) fillArchive(ctx context.Context, id ID, extent Extent, fetch Fetch) error {
+func (f filler) fillArchive(ctx context.Context, fetch Fetch) error {
 	preferLocal := func(ctx context.Context, offset uint64, maxBytes int) ([]byte, error) {
-		if data, err := s.ReadChunk(id, offset, min(maxBytes, readSize)); !datadir.IsLost(err) {
+		if data, err := f.store.ReadChunk(f.id, offset, min(maxBytes, readSize)); !datadir.IsLost(err) {
 			return data, err
 		}
 		return fetch(ctx, offset, maxBytes)
 	}
-	chunks, err := s.collectChunks(ctx, id, extent, preferLocal)
-	if errors.Is(err, ErrHashMismatch) || s.mayEndInOtherHistory(err, len(chunks) > 0) {
-		if chunks, err = s.collectChunks(ctx, id, extent, s.addLocalRecords(id, fetch)); err != nil {
+	chunks, err := f.collectChunks(ctx, preferLocal)
+	if errors.Is(err, ErrHashMismatch) || f.mayEndInOtherHistory(err, len(chunks) > 0) {
+		if chunks, err = f.collectChunks(ctx, f.addLocalRecords(fetch)); err != nil {
 			return fmt.Errorf("%w: %w", ErrNotReplaced, err)
 		}
 	}
 	// The local chunks are written too, for the reason given at rewriteRanges.
 	for i := 0; i < len(chunks) && err == nil; i++ {
-		err = s.writeRepaired(id, chunks[i].offset, chunks[i].data)
+		err = f.store.writeRepaired(f.id, chunks[i].offset, chunks[i].data)
 	}
 	return err
 }
 
 // collectChunks reads a whole segment from source and verifies it. With an error it returns the chunks before that.
-func (s *Store) collectChunks(ctx context.Context, id ID, extent Extent, source Fetch) (chunks []chunk, _ error) {
-	reader := s.newReader(id)
+func (f filler) collectChunks(ctx context.Context, source Fetch) (chunks []chunk, _ error) {
+	reader := f.store.newReader(f.id)
 	defer reader.close()
 	var verified Extent
-	for verified.Size < extent.Size {
+	for verified.Size < f.extent.Size {
 		offset := verified.Size
-		data, err := fetchRecords(ctx, id, byteRange{offset, extent.Size}, source)
+		data, err := fetchRecords(ctx, f.id, byteRange{offset, f.extent.Size}, source)
 		if err != nil {
 			return chunks, err
 		}
 		chunks = append(chunks, chunk{offset, data})
-		for _, payload := range iterateIntactRecords(id, offset, data) {
+		for _, payload := range iterateIntactRecords(f.id, offset, data) {
 			if !isOriginal(payload) {
-				if err := s.checkNoOriginalRecord(ctx, id, verified.Size, recordHeaderSize+len(payload)); err != nil {
+				if err := f.checkNoOriginalRecord(ctx, verified.Size, recordHeaderSize+len(payload)); err != nil {
 					return chunks, err
 				}
 			}
 			reader.addRecord(&verified, payload)
 		}
 	}
-	if verified.RunningHash != extent.RunningHash {
+	if verified.RunningHash != f.extent.RunningHash {
 		return chunks, ErrHashMismatch
 	}
 	return chunks, nil
@@ -65,9 +65,9 @@ func (s *Store) collectChunks(ctx context.Context, id ID, extent Extent, source 
 
 // checkNoOriginalRecord refuses a substitute for a range in which this disk has a committed record, perhaps the only copy.
 // The substitute matches the running hash only through its mask. A salvage merges the two.
-func (s *Store) checkNoOriginalRecord(ctx context.Context, id ID, offset uint64, size int) error {
-	local, err := s.ReadRaw(ctx, id, offset, size)
-	if hasOriginalRecord(id, offset, local) {
+func (f filler) checkNoOriginalRecord(ctx context.Context, offset uint64, size int) error {
+	local, err := f.store.ReadRaw(ctx, f.id, offset, size)
+	if hasOriginalRecord(f.id, offset, local) {
 		return fmt.Errorf("a substitute at offset %d would replace an intact record: %w", offset, ErrHashMismatch)
 	}
 	return err

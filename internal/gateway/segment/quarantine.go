@@ -1,0 +1,115 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// quarantine keeps rounds that may have bids of a superseded history, in directories of one file per round.
+// Nothing serves them. They are evidence for a dispute, and expire as usual.
+type quarantine struct {
+	files *fileSet
+	log   *slog.Logger
+}
+
+// formatForkSuffix ends the name of a directory with the quarantined rounds of a fork.
+func formatForkSuffix(forkID uint64) string { return fmt.Sprintf("-fork-%016x", forkID) }
+
+var quarantinePattern = regexp.MustCompile(`^superseded-[0-9a-f]{16}(-fork-[0-9a-f]{16})?$`)
+
+func (q quarantine) newDirectoryName(suffix string) string {
+	return q.files.getName(fmt.Sprintf("superseded-%016x%s", rand.Uint64(), suffix))
+}
+
+// listDirectories returns the names, in the data directory, of the directories that end in suffix.
+func (q quarantine) listDirectories(suffix string) (found []string, _ error) {
+	names, err := q.files.directory.ListFiles(q.files.root)
+	for _, name := range names {
+		if quarantinePattern.MatchString(name) && strings.HasSuffix(name, suffix) {
+			found = append(found, q.files.getName(name))
+		}
+	}
+	return found, err
+}
+
+// moveRounds moves the selected rounds, which are of the fork forkID, to a new directory. It requires the store's syncMutex.
+func (q quarantine) moveRounds(forkID uint64, isSelected func(ID) bool) error {
+	files, directory, name := q.files, q.files.directory, q.newDirectoryName(formatForkSuffix(forkID))
+	q.log.Warn("this gateway may have bids that the rebuilt group lacks; setting their rounds aside", "directory", directory.Join(name))
+	rounds, err := files.listRounds(files.getName(bidsDirectory))
+	if err := errors.Join(err, directory.MakeDirectory(name), files.syncFiles(0)); err != nil {
+		return err
+	}
+	for _, round := range rounds {
+		if id := GetBidsID(round); isSelected(id) {
+			err = errors.Join(err, directory.FS.Rename(directory.Join(files.getFileName(id)), directory.Join(name, formatRound(round))))
+		}
+	}
+	return directory.RecordFailure(errors.Join(err, directory.SyncDirectory(name), directory.SyncDirectory(files.getName(bidsDirectory))))
+}
+
+// copyRounds copies the selected rounds to a new directory, and calls handleFailure for each that it cannot copy.
+func (q quarantine) copyRounds(isSelected func(ID) bool, handleFailure func(id ID, subdirectory string, cause error) error) error {
+	files, directory, name := q.files, q.files.directory, q.newDirectoryName("")
+	rounds, err := files.listRounds(files.getName(bidsDirectory))
+	for i := 0; i < len(rounds) && err == nil; i++ {
+		id := GetBidsID(rounds[i])
+		if !isSelected(id) {
+			continue
+		}
+		source, target := directory.Join(files.getFileName(id)), directory.Join(name, formatRound(id.Round))
+		q.log.Warn("this gateway may have bids that the rebuilt group lacks; copying their round", "path", target)
+		if err = directory.MakeDirectory(name); err != nil {
+			break
+		}
+		if copyErr := vfs.Copy(directory.FS, source, target); copyErr != nil {
+			err = handleFailure(id, name, copyErr)
+		}
+		err = errors.Join(err, directory.SyncDirectory(name))
+	}
+	return err
+}
+
+// restoreRounds undoes moveRounds for the directories names.
+func (q quarantine) restoreRounds(names []string) error {
+	files, directory := q.files, q.files.directory
+	for _, name := range names {
+		q.log.Warn("the rebuilt group is gone; restoring the rounds that were set aside", "directory", directory.Join(name))
+		rounds, err := files.listRounds(name)
+		for _, round := range rounds {
+			err = errors.Join(err, directory.FS.Rename(directory.Join(name, formatRound(round)), directory.Join(files.getFileName(GetBidsID(round)))))
+		}
+		if err := errors.Join(err, directory.SyncDirectory(files.getName(bidsDirectory)), directory.SyncDirectory(name)); err != nil {
+			return directory.RecordFailure(err)
+		}
+		_ = directory.FS.Remove(directory.Join(name)) // It stays if an operator has put a file there.
+	}
+	return nil
+}
+
+// removeRounds deletes the rounds up to through. Operators handle these directories, so an error does not stop it.
+func (q quarantine) removeRounds(through network.Round) {
+	directory := q.files.directory
+	names, err := q.listDirectories("")
+	for _, name := range names {
+		rounds, listErr := q.files.listRounds(name)
+		err = cmp.Or(err, listErr)
+		for _, round := range rounds {
+			if round <= through {
+				err = cmp.Or(err, directory.FS.Remove(directory.Join(name, formatRound(round))))
+			}
+		}
+	}
+	if err != nil {
+		q.log.Warn("cannot delete expired rounds from a superseded directory", "error", err)
+	}
+}
