@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair/salvage"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -79,7 +80,7 @@ func (s *Repairer) findLost(ctx context.Context, options salvageOptions) (lost s
 	}
 	// An earlier salvage may have lacked a gateway, and no bids can be fetched for a round without its settlement.
 	for id := range s.listSalvagedSegments().All() {
-		if err := s.salvageSegment(ctx, id, options); err != nil && !errors.Is(err, segment.ErrNotSalvaged) {
+		if err := s.salvageSegment(ctx, id, options); err != nil && !errors.Is(err, salvage.ErrNotSalvaged) {
 			return lost, err
 		}
 	}
@@ -115,7 +116,7 @@ func (s *Repairer) findIrreparable(
 				return err
 			}
 			defer s.saveSalvagedBidSets(ctx, id)
-			if err := s.salvageSegment(ctx, id, options); !errors.Is(err, segment.ErrNotSalvaged) {
+			if err := s.salvageSegment(ctx, id, options); !errors.Is(err, salvage.ErrNotSalvaged) {
 				return err
 			} else if !s.store.GetMissing().Contains(id) { // The backfill has completed it meanwhile.
 				return nil
@@ -148,14 +149,14 @@ func (s *Repairer) repairOrSalvage(ctx context.Context, id segment.ID, fetch seg
 
 func (s *Repairer) salvageSegment(ctx context.Context, id segment.ID, options salvageOptions) error {
 	if id.Kind != segment.KindArchive {
-		return segment.ErrNotSalvaged
+		return salvage.ErrNotSalvaged
 	}
 	wasMissing := s.store.GetMissing().Contains(id)
 	peers, err := s.listCopies(ctx, id, options.ignoreUnreachable)
 	if err != nil {
 		return err
 	}
-	input := segment.SalvageInput{Peers: peers, AcceptsLoss: options.acceptsLoss}
+	input := salvage.Input{Peers: peers, AcceptsLoss: options.acceptsLoss, Log: s.config.Log}
 	if options.ignoreUnreachable { // Otherwise a peer whose unapplied entries may hold a lost record fails the salvage.
 		commands, err := s.group.FetchUnappliedCommands(ctx)
 		if err != nil {
@@ -164,7 +165,7 @@ func (s *Repairer) salvageSegment(ctx context.Context, id segment.ID, options sa
 		input.LoggedRecords = bidlog.ListArchiveRecords(commands, roundset.Set{id.GetRounds()})
 	}
 	s.salvageMutex.Lock()
-	err = s.store.Salvage(ctx, id, input)
+	err = salvage.RestoreArchive(ctx, s.store, id, input)
 	s.salvageMutex.Unlock()
 	// Another salvage may have been first to complete a missing segment.
 	if repairErr := s.repairSegment(ctx, id, s.newFetch(id)); err == nil || wasMissing && repairErr == nil {
@@ -175,7 +176,7 @@ func (s *Repairer) salvageSegment(ctx context.Context, id segment.ID, options sa
 
 // addDiscardAdvice leaves out the advice if it was followed, or if waiting for a gateway is enough.
 func (o salvageOptions) addDiscardAdvice(id segment.ID, err error) error {
-	if o.acceptsLoss || errors.Is(err, segment.ErrNotSalvaged) || IsSourceUnreachable(err) {
+	if o.acceptsLoss || errors.Is(err, salvage.ErrNotSalvaged) || IsSourceUnreachable(err) {
 		return err
 	}
 	return fmt.Errorf("salvage %s: %w; if that is permanent, pass --discard-lost-rounds", id, err)

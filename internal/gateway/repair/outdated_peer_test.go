@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair/salvage"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -55,7 +55,7 @@ func TestSalvageCopiesNoSupersededRecordOfAnOutdatedPeer(t *testing.T) {
 	}
 	require.Error(t, err, "only an operator may give up the peer's record")
 	_, err = member.service.FindLost(t.Context(), false)
-	require.ErrorIs(t, err, segment.ErrOutdatedPeer)
+	require.ErrorIs(t, err, salvage.ErrOutdatedPeer)
 
 	lost, err := member.service.FindLostOrUnreadable(t.Context(), false)
 	require.NoError(t, err)

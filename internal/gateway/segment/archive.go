@@ -20,30 +20,31 @@ type RecordType uint8
 
 // The types of archive record. The store interprets only its own.
 const (
-	recordSettlement RecordType = iota + 1
+	RecordSettlement RecordType = iota + 1
 	RecordAttestations
 	RecordAnchor
-	recordSubstitute
+	RecordSubstitute
 	RecordDenials
 )
 
 const (
-	labelSize = 8 + 1
+	LabelSize = 8 + 1
 	// MaxArchiveDataSize bounds the data of one archive record.
-	MaxArchiveDataSize = maxPayloadSize - labelSize
+	MaxArchiveDataSize = MaxPayloadSize - LabelSize
 )
 
-// label starts the payload of an archive record.
-type label struct {
-	round      network.Round
-	recordType RecordType
+// Label starts the payload of an archive record.
+type Label struct {
+	Round network.Round
+	Type  RecordType
 }
 
-func parseLabel(payload []byte) label {
-	if len(payload) < labelSize {
-		return label{}
+// ParseLabel returns the zero Label if payload is too short.
+func ParseLabel(payload []byte) Label {
+	if len(payload) < LabelSize {
+		return Label{}
 	}
-	return label{network.Round(binary.BigEndian.Uint64(payload)), RecordType(payload[8])}
+	return Label{network.Round(binary.BigEndian.Uint64(payload)), RecordType(payload[8])}
 }
 
 // settlement is the final description of a round's bids. A settled round without one has no bids.
@@ -62,7 +63,7 @@ func (s *Store) AppendArchive(round network.Round, recordType RecordType, data [
 	if len(data) > MaxArchiveDataSize {
 		return fmt.Errorf("archive record of round %d has %d bytes, limit %d", round, len(data), MaxArchiveDataSize)
 	}
-	payload := binary.BigEndian.AppendUint64(make([]byte, 0, labelSize+len(data)), uint64(round))
+	payload := binary.BigEndian.AppendUint64(make([]byte, 0, LabelSize+len(data)), uint64(round))
 	payload = append(append(payload, byte(recordType)), data...)
 	_, err := s.appendPayload(GetArchiveID(round), nil, payload, hashPayload(KindArchive, payload), idindex.Key{})
 	return err
@@ -77,7 +78,7 @@ func (s *Store) FinalizeRound(set proof.BidSet) error {
 		settled.Extent.Count = set.BidCount // A round that expired in format 1 has a count but no segment.
 		data, err := binary.Append(nil, binary.BigEndian, settled)
 		if err == nil {
-			err = s.AppendArchive(set.Round, recordSettlement, data)
+			err = s.AppendArchive(set.Round, RecordSettlement, data)
 		}
 		if err != nil {
 			return err
@@ -98,12 +99,12 @@ func (s *Store) ReadArchive(ctx context.Context, first network.Round, count int,
 		err := s.readSegment(ctx, GetArchiveID(round), func(reader *segmentReader, loaded *table) error {
 			clear(records[round-first:]) // This may be the retry after a repair.
 			for index, found := range loaded.labels {
-				if found.recordType != recordType || found.round < first || found.round >= end {
+				if found.Type != recordType || found.Round < first || found.Round >= end {
 					continue
 				}
 				err := reader.scan(loaded.getOffset(uint64(index)), loaded.ends[index], func(_ uint64, payload []byte) bool {
-					if parseLabel(payload) == found { // A substitute may have replaced the record since the table was loaded.
-						records[found.round-first] = append(records[found.round-first], slices.Clone(payload[labelSize:]))
+					if ParseLabel(payload) == found { // A substitute may have replaced the record since the table was loaded.
+						records[found.Round-first] = append(records[found.Round-first], slices.Clone(payload[LabelSize:]))
 					}
 					return true
 				})
@@ -125,7 +126,7 @@ func (s *Store) readSettlement(ctx context.Context, round network.Round) (settle
 	if before.Discarded.Contains(round) {
 		return settlement{}, nil
 	}
-	records, err := s.ReadArchive(ctx, round, 1, recordSettlement)
+	records, err := s.ReadArchive(ctx, round, 1, RecordSettlement)
 	var substituted Extent
 	if err == nil && len(records[0]) == 0 {
 		err = s.readSegment(ctx, GetArchiveID(round), func(_ *segmentReader, loaded *table) error {
@@ -218,8 +219,8 @@ func (s *Store) findEmptyRounds(ctx context.Context, round network.Round) (empty
 	err = s.readSegment(ctx, id, func(_ *segmentReader, loaded *table) error {
 		var occupied []network.Round
 		for _, found := range loaded.labels {
-			if found.recordType == recordSettlement {
-				occupied = append(occupied, found.round)
+			if found.Type == RecordSettlement {
+				occupied = append(occupied, found.Round)
 			}
 		}
 		for id := range loaded.substituted {
@@ -236,17 +237,24 @@ func (s *Store) readSettledExtents(id ID, extent Extent) (map[ID]Extent, error) 
 	extents := map[ID]Extent{}
 	var emptyRounds []network.Round
 	err := s.verifySegment(id, extent, func(payload []byte, _ network.Hash) {
-		if found := parseLabel(payload); found.recordType == recordSettlement {
+		if found := ParseLabel(payload); found.Type == RecordSettlement {
 			// FinalizeRound writes no malformed record, so one fails the running hash.
-			settled, _ := parseSettlement(payload[labelSize:])
-			extents[GetBidsID(found.round)] = settled.Extent
+			settled, _ := parseSettlement(payload[LabelSize:])
+			extents[GetBidsID(found.Round)] = settled.Extent
 		}
 		emptyRounds = appendEmptyRound(emptyRounds, payload)
-		addSubstitutedExtents(extents, payload)
+		AddSubstitutedExtents(extents, payload)
 	})
 	if err != nil {
 		return nil, err
 	}
 	removeUnknownExtents(extents, emptyRounds)
 	return extents, nil
+}
+
+// LoggedRecord is an archive record that a log entry produces if it was committed, which may be unknown.
+type LoggedRecord struct {
+	Round network.Round
+	Type  RecordType
+	Data  []byte
 }

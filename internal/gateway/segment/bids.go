@@ -23,7 +23,8 @@ type Bid struct {
 	Coordinate []byte
 }
 
-func (b *Bid) parse(payload []byte) error {
+// ParsePayload sets the fields that a record holds, which are all but Index and Hash.
+func (b *Bid) ParsePayload(payload []byte) error {
 	if len(payload) < coordinateSize {
 		return fmt.Errorf("bid record has %d bytes, expected more than %d", len(payload), coordinateSize)
 	}
@@ -39,7 +40,7 @@ func (r *segmentReader) scanBids(loaded *table, first, end uint64, visit func(*B
 	var parseErr error
 	stored := Bid{Index: first}
 	err := r.scan(loaded.getOffset(first), loaded.getOffset(end), func(_ uint64, payload []byte) bool {
-		stored.Hash, parseErr = loaded.hashes[stored.Index], stored.parse(payload)
+		stored.Hash, parseErr = loaded.hashes[stored.Index], stored.ParsePayload(payload)
 		wantsMore := parseErr == nil && visit(&stored)
 		stored.Index++
 		return wantsMore
@@ -50,7 +51,7 @@ func (r *segmentReader) scanBids(loaded *table, first, end uint64, visit func(*B
 // ReadRoundSize returns the number of bids in round and their sealed size, whether or not this disk holds them.
 func (s *Store) ReadRoundSize(ctx context.Context, round network.Round) (bidCount, byteCount uint64, err error) {
 	extent, err := s.findExtent(ctx, GetBidsID(round))
-	return extent.Count, extent.Size - extent.Count*uint64(recordHeaderSize+coordinateSize), err
+	return extent.Count, extent.Size - extent.Count*uint64(RecordHeaderSize+coordinateSize), err
 }
 
 // ReadBidHashes returns the hashes of the bids of round from firstIndex on. The caller must not modify them.

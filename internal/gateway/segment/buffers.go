@@ -56,11 +56,11 @@ func (b *appendBuffers) appendRecord(id ID, offset uint64, prefix, body []byte) 
 	if buffered.isDirty = true; len(buffered.data) == 0 {
 		buffered.offset = offset
 	}
-	buffered.data = appendRecord(buffered.data, id, offset, prefix, body)
+	buffered.data = AppendRecord(buffered.data, id, offset, prefix, body)
 	if len(buffered.data) >= writeSize {
 		wakeup.Signal(b.writeDue)
 	}
-	b.byteCount += recordHeaderSize + len(prefix) + len(body)
+	b.byteCount += RecordHeaderSize + len(prefix) + len(body)
 	return len(buffered.data) >= tailSize && !b.directory.IsFull() || b.byteCount >= maxBufferedBytes
 }
 

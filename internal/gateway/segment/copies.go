@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxRecordSize = recordHeaderSize + maxPayloadSize
+	maxRecordSize = RecordHeaderSize + MaxPayloadSize
 	// maxCombinations bounds the checksums of one record's search. Two copies of the largest record have 1,024 combinations.
 	maxCombinations = 1 << 12
 )
@@ -41,7 +41,7 @@ func (s *Store) readCurrentBytes(ctx context.Context, read RawReader, id ID, off
 	if err != nil {
 		return nil, err
 	}
-	return readBefore(ctx, read, id, offset, maxBytes, end)
+	return ReadBefore(ctx, read, id, offset, maxBytes, end)
 }
 
 // readAllBytes is ReadRaw for the records of any history.
@@ -78,8 +78,8 @@ func (s *Store) readRaw(id ID, offset uint64, maxBytes int, isStrict bool) ([]by
 // measureBlockRest returns the number of bytes from offset to the end of its block.
 func measureBlockRest(offset uint64) int { return datadir.BlockSize - int(offset%datadir.BlockSize) }
 
-// readRawRange returns size bytes, with zeros beyond the segment's end.
-func readRawRange(ctx context.Context, read RawReader, id ID, offset, size uint64) ([]byte, error) {
+// ReadRawRange returns size bytes, with zeros beyond the segment's end.
+func ReadRawRange(ctx context.Context, read RawReader, id ID, offset, size uint64) ([]byte, error) {
 	data := make([]byte, size)
 	for start := uint64(0); start < size; start += readSize {
 		part, err := read(ctx, id, offset+start, int(min(size-start, readSize)))
@@ -96,24 +96,24 @@ func readRawRange(ctx context.Context, read RawReader, id ID, offset, size uint6
 func (s *Store) CombineRecord(ctx context.Context, id ID, offset uint64, maxBytes int, peers []RawReader) []byte {
 	var copies [][]byte
 	for index, read := range append([]RawReader{s.readAllBytes}, peers...) {
-		if data, err := read(ctx, id, offset, min(maxBytes, maxRecordSize)); index == 0 && parseRecord(id, offset, data) != nil {
+		if data, err := read(ctx, id, offset, min(maxBytes, maxRecordSize)); index == 0 && ParseRecord(id, offset, data) != nil {
 			return nil
 		} else if err == nil {
 			copies = append(copies, data)
 		}
 	}
-	return combineBlocks(id, offset, copies)
+	return CombineBlocks(id, offset, copies)
 }
 
-// combineBlocks returns an intact record at offset of which each block is from one of copies, or nil.
+// CombineBlocks returns an intact record at offset of which each block is from one of copies, or nil.
 // The copies start at offset. The checksum decides between blocks that differ.
-func combineBlocks(id ID, offset uint64, copies [][]byte) []byte {
+func CombineBlocks(id ID, offset uint64, copies [][]byte) []byte {
 	remainingCount := maxCombinations
 	var extend func(prefix []byte) []byte
 	extend = func(prefix []byte) []byte {
-		if len(prefix) >= recordHeaderSize {
-			if size := readRecordSize(prefix); size > maxRecordSize || size <= len(prefix) {
-				if remainingCount--; parseRecord(id, offset, prefix) == nil {
+		if len(prefix) >= RecordHeaderSize {
+			if size := ReadRecordSize(prefix); size > maxRecordSize || size <= len(prefix) {
+				if remainingCount--; ParseRecord(id, offset, prefix) == nil {
 					return nil
 				}
 				return prefix[:size]
@@ -149,20 +149,20 @@ func listBlockVariants(copies [][]byte, start, size int) (variants [][]byte) {
 	return variants
 }
 
-// readBestRecords returns intact records from offset on, from one of copies or else combined from all.
+// ReadBestRecords returns intact records from offset on, from one of copies or else combined from all.
 // Without a record, isEnd reports whether every copy ends at offset.
-func readBestRecords(ctx context.Context, copies []Copy, id ID, offset uint64) (records []byte, isEnd bool, err error) {
+func ReadBestRecords(ctx context.Context, copies []Copy, id ID, offset uint64) (records []byte, isEnd bool, err error) {
 	var damaged [][]byte
 	for _, source := range copies {
 		data, err := source.Read(ctx, id, offset, readSize)
-		if size := measureIntactPrefix(id, offset, data); err != nil || size > 0 {
+		if size := MeasureIntactPrefix(id, offset, data); err != nil || size > 0 {
 			return data[:size], false, err
 		}
 		if len(data) > 0 {
 			damaged = append(damaged, data)
 		}
 	}
-	return combineBlocks(id, offset, damaged), len(damaged) == 0, nil
+	return CombineBlocks(id, offset, damaged), len(damaged) == 0, nil
 }
 
 // ReadRawStrictly is ReadRaw, but fails with ErrUnreadable instead of returning zeros for data that may be intact.

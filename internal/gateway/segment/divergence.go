@@ -89,7 +89,7 @@ func (s *Store) pruneDivergence() error {
 	}
 	for id := range (Rounds{Archive: next.segments.Archive}).All() {
 		view := s.getSegmentView(id)
-		isVerified := view.Fork.ID == next.forkID && s.GetInventory().hasVerified(view, id)
+		isVerified := view.Fork.ID == next.forkID && s.GetInventory().HasVerified(view.Fork, id, view.extent)
 		// The running hash covers neither bytes beyond the extent nor an original.
 		if isVerified && !s.mayExceedExtent(id) && len(s.files.originals.list(id)) == 0 {
 			next.segments.Archive, hasChanged = next.segments.Archive.Subtract(roundset.Set{id.GetRounds()}), true
@@ -114,27 +114,24 @@ func (s *Store) measureCurrentSize(ctx context.Context, id ID) (uint64, error) {
 	if id.Kind != KindArchive || !recorded.segments.Contains(id) {
 		return math.MaxUint64, nil
 	}
-	s.mutex.Lock()
-	held := s.held
-	s.mutex.Unlock()
-	if held.hasVerified(view, id) {
+	if s.getHeldInventory().HasVerified(view.Fork, id, view.extent) {
 		return view.extent.Size, nil
 	}
-	return measureCommonSize(ctx, s.readAllBytes, id, recorded.commonThrough)
+	return MeasureCommonSize(ctx, s.readAllBytes, id, recorded.commonThrough)
 }
 
-// measureCommonSize returns the end of the last intact settlement of a round up to commonThrough in an archive segment.
+// MeasureCommonSize returns the end of the last intact settlement of a round up to commonThrough in an archive segment.
 // Two histories that share a settlement also share the log, and so the archive, before it.
-func measureCommonSize(ctx context.Context, read RawReader, id ID, commonThrough network.Round) (size uint64, _ error) {
+func MeasureCommonSize(ctx context.Context, read RawReader, id ID, commonThrough network.Round) (size uint64, _ error) {
 	// Consecutive reads overlap, so that one of them has each record whole.
 	for offset := uint64(0); id.Round <= commonThrough; offset += readSize - maxRecordSize {
 		data, err := read(ctx, id, offset, readSize)
 		if err != nil {
 			return 0, err
 		}
-		for index, payload := range iterateIntactRecords(id, offset, data) {
-			if found := parseLabel(payload); found.recordType == recordSettlement && found.round <= commonThrough {
-				size = offset + uint64(index+recordHeaderSize+len(payload))
+		for index, payload := range IterateIntactRecords(id, offset, data) {
+			if found := ParseLabel(payload); found.Type == RecordSettlement && found.Round <= commonThrough {
+				size = offset + uint64(index+RecordHeaderSize+len(payload))
 			}
 		}
 		if len(data) < readSize {
@@ -144,60 +141,13 @@ func measureCommonSize(ctx context.Context, read RawReader, id ID, commonThrough
 	return size, nil
 }
 
-// isOfHistory reports whether the copy serves only the records of view's history from the archive segment id.
-func (c Copy) isOfHistory(view segmentView, id ID) bool {
-	// A gateway either applies its own divergence, or must have verified the segment by its running hash.
-	return c.Inventory.ForkID == view.Fork.ID && (!c.HasNoDivergence || view.Fork.ID == 0 || c.Inventory.hasVerified(view, id))
+// HasVerified reports whether the disk holds the archive segment id up to extent, in the history of fork.
+func (n Inventory) HasVerified(fork Fork, id ID, extent Extent) bool {
+	return n.ForkID == fork.ID && extent.Sequence <= n.Sequence && !n.Missing.Contains(id)
 }
 
-// hasVerified reports whether the disk holds all that view names of the archive segment id, in view's history.
-func (n Inventory) hasVerified(view segmentView, id ID) bool {
-	return n.ForkID == view.Fork.ID && view.extent.Sequence <= n.Sequence && !n.Missing.Contains(id)
-}
-
-// checkOutdatedPeers fails if a peer of view's generation has a record within gaps that is excluded only because of the peer's version.
-// That record may well be the current history's only copy.
-func checkOutdatedPeers(ctx context.Context, view segmentView, id ID, peers []Copy, gaps []gap) error {
-	for _, peer := range peers {
-		if peer.Inventory.ForkID != view.Fork.ID || peer.isOfHistory(view, id) {
-			continue
-		}
-		for _, lost := range gaps {
-			if data, err := readRawRange(ctx, peer.ReadStrictly, id, lost.offset, lost.size); err != nil {
-				return err
-			} else if hasOriginalRecord(id, lost.offset, data) {
-				return ErrOutdatedPeer
-			}
-		}
-	}
-	return nil
-}
-
-// limitToHistory makes the copy's archive segment id end where it may start to differ from the history of view.
-func (c Copy) limitToHistory(ctx context.Context, view segmentView, id ID) (Copy, error) {
-	if c.isOfHistory(view, id) {
-		return c, nil
-	}
-	var commonThrough network.Round
-	// A gateway that has rejoined may have missed several recoveries, unless there was only one.
-	if forkID := c.Inventory.ForkID; view.Fork.ID != 0 && (forkID == view.Fork.PreviousID || forkID == view.Fork.ID && view.Fork.PreviousID == 0) {
-		commonThrough = min(c.Inventory.SettledThrough, view.Fork.SettledThrough)
-	}
-	size, err := measureCommonSize(ctx, c.Read, id, commonThrough)
-	limit := func(read RawReader) RawReader {
-		return func(ctx context.Context, requested ID, offset uint64, maxBytes int) ([]byte, error) {
-			if requested == id {
-				return readBefore(ctx, read, id, offset, maxBytes, size)
-			}
-			return read(ctx, requested, offset, maxBytes)
-		}
-	}
-	c.Read, c.ReadStrictly = limit(c.Read), limit(c.ReadStrictly)
-	return c, err
-}
-
-// readBefore reads as if the segment ended at end.
-func readBefore(ctx context.Context, read RawReader, id ID, offset uint64, maxBytes int, end uint64) ([]byte, error) {
+// ReadBefore reads as if the segment ended at end.
+func ReadBefore(ctx context.Context, read RawReader, id ID, offset uint64, maxBytes int, end uint64) ([]byte, error) {
 	if offset >= end {
 		return nil, nil
 	}

@@ -116,7 +116,7 @@ func (f filler) listConflicts(ctx context.Context, fetch Fetch) (conflicts []con
 		if err != nil {
 			return nil, err
 		}
-		for _, payload := range iterateIntactRecords(f.id, offset, data) {
+		for _, payload := range IterateIntactRecords(f.id, offset, data) {
 			reader.addRecord(&verified, payload)
 		}
 		if err := f.writeWithoutConflict(ctx, offset, data); errors.Is(err, errConflict) {
@@ -166,8 +166,8 @@ func (f filler) hasConflict(ctx context.Context, offset uint64, data []byte) (bo
 	start := int(min(offset, maxRecordSize))
 	first, end := offset-uint64(start), start+len(data)
 	local, err := f.store.readAllBytes(ctx, f.id, first, end+maxRecordSize)
-	for index, payload := range iterateIntactRecords(f.id, first, local) {
-		low, high := max(index, start), min(index+recordHeaderSize+len(payload), end)
+	for index, payload := range IterateIntactRecords(f.id, first, local) {
+		low, high := max(index, start), min(index+RecordHeaderSize+len(payload), end)
 		if low < high && !bytes.Equal(local[low:high], data[low-start:high-start]) {
 			return true, nil
 		}
@@ -202,7 +202,7 @@ func fetchRecords(ctx context.Context, id ID, span byteRange, fetch Fetch) ([]by
 	if err != nil {
 		return nil, fmt.Errorf("fetch offset %d: %w", offset, err)
 	}
-	if len(data) == 0 || len(data) > maxBytes || measureIntactPrefix(id, offset, data) != len(data) {
+	if len(data) == 0 || len(data) > maxBytes || MeasureIntactPrefix(id, offset, data) != len(data) {
 		return nil, fmt.Errorf("fetch offset %d: got %d bytes, expected intact records of at most %d", offset, len(data), maxBytes)
 	}
 	return data, nil

@@ -48,9 +48,9 @@ func (f filler) collectChunks(ctx context.Context, source Fetch) (chunks []chunk
 			return chunks, err
 		}
 		chunks = append(chunks, chunk{offset, data})
-		for _, payload := range iterateIntactRecords(f.id, offset, data) {
-			if !isOriginal(payload) {
-				if err := f.checkNoOriginalRecord(ctx, verified.Size, recordHeaderSize+len(payload)); err != nil {
+		for _, payload := range IterateIntactRecords(f.id, offset, data) {
+			if !IsOriginal(payload) {
+				if err := f.checkNoOriginalRecord(ctx, verified.Size, RecordHeaderSize+len(payload)); err != nil {
 					return chunks, err
 				}
 			}
@@ -67,17 +67,8 @@ func (f filler) collectChunks(ctx context.Context, source Fetch) (chunks []chunk
 // The substitute matches the running hash only through its mask. A salvage merges the two.
 func (f filler) checkNoOriginalRecord(ctx context.Context, offset uint64, size int) error {
 	local, err := f.store.ReadRaw(ctx, f.id, offset, size)
-	if hasOriginalRecord(f.id, offset, local) {
+	if HasOriginalRecord(f.id, offset, local) {
 		return fmt.Errorf("a substitute at offset %d would replace an intact record: %w", offset, ErrHashMismatch)
 	}
 	return err
-}
-
-func hasOriginalRecord(id ID, offset uint64, data []byte) bool {
-	for _, payload := range iterateIntactRecords(id, offset, data) {
-		if isOriginal(payload) {
-			return true
-		}
-	}
-	return false
 }

@@ -46,12 +46,12 @@ func (x *Index) IndexLostRounds(ctx context.Context, lost roundset.Set, peers []
 
 func (x *Index) indexIntactBids(ctx context.Context, id ID, copies []Copy) error {
 	for offset := uint64(0); ctx.Err() == nil; {
-		records, isEnd, err := readBestRecords(ctx, copies, id, offset)
+		records, isEnd, err := ReadBestRecords(ctx, copies, id, offset)
 		if err != nil || isEnd {
 			return err
 		}
-		for index, payload := range iterateIntactRecords(id, offset, records) {
-			if stored := new(Bid); stored.parse(payload) == nil {
+		for index, payload := range IterateIntactRecords(id, offset, records) {
+			if stored := new(Bid); stored.ParsePayload(payload) == nil {
 				x.ids.Add(idindex.ComputeKey(stored.Trader, stored.ID), idindex.Location{Round: id.Round, Offset: offset + uint64(index)})
 			}
 		}
@@ -72,7 +72,7 @@ func skipLostRecords(ctx context.Context, id ID, copies []Copy, lostOffset uint6
 		if err != nil {
 			return 0, err
 		}
-		for index := range iterateIntactRecords(id, offset, data) {
+		for index := range IterateIntactRecords(id, offset, data) {
 			distance = min(distance, index)
 			break
 		}

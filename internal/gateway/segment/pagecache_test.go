@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -119,3 +121,5 @@ func TestAppendDuringAReadErrorErasesNoBid(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, names)
 }
+
+func fetchNothing(context.Context, uint64, int) ([]byte, error) { return nil, errors.New("no copy") }

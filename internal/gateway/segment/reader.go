@@ -29,7 +29,7 @@ type segmentReader struct {
 	file   segmentFile
 	buffer *[readSize]byte
 	// lastSubstitute has the hash mask of a salvaged segment.
-	lastSubstitute substitute
+	lastSubstitute Substitute
 }
 
 func (s *Store) newReader(id ID) *segmentReader {
@@ -83,15 +83,15 @@ func (r *segmentReader) scan(offset, end uint64, visit func(offset uint64, paylo
 		if err != nil {
 			return err
 		}
-		payload := parseRecord(r.id, offset, data)
+		payload := ParseRecord(r.id, offset, data)
 		if payload == nil {
 			return r.newRecordError(offset)
 		}
-		for ; payload != nil; payload = parseRecord(r.id, offset, data) {
+		for ; payload != nil; payload = ParseRecord(r.id, offset, data) {
 			if !visit(offset, payload) {
 				return nil
 			}
-			size := recordHeaderSize + len(payload)
+			size := RecordHeaderSize + len(payload)
 			offset, data = offset+uint64(size), data[size:]
 		}
 	}
@@ -118,8 +118,7 @@ func (r *segmentReader) verify(verified *Extent, expected Extent, visit func(pay
 
 // addRecord extends verified by a record, and returns that record's hash.
 func (r *segmentReader) addRecord(verified *Extent, payload []byte) network.Hash {
-	hash := hashPayload(r.id.Kind, payload)
-	verified.addRecord(len(payload), hash)
+	hash := verified.AddRecord(r.id.Kind, payload)
 	if r.id.Kind == KindArchive {
 		r.applyHashMask(verified, payload)
 	}

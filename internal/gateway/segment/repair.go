@@ -41,7 +41,7 @@ func (s *Store) ReadChunk(id ID, offset uint64, maxBytes int) ([]byte, error) {
 	if err != nil && !datadir.IsLost(err) {
 		return nil, err
 	}
-	if data = data[:measureIntactPrefix(id, offset, data)]; len(data) == 0 {
+	if data = data[:MeasureIntactPrefix(id, offset, data)]; len(data) == 0 {
 		s.checkSegment(id, offset)
 		return nil, cmp.Or(err, reader.newRecordError(offset))
 	}
@@ -140,15 +140,6 @@ func (s *Store) writeRepaired(id ID, offset uint64, data []byte) error {
 		s.tables.remove(id) // Substitutes have other boundaries than the records that they replace.
 	}
 	return err
-}
-
-func hasSubstitute(id ID, offset uint64, records []byte) bool {
-	for _, payload := range iterateIntactRecords(id, offset, records) {
-		if id.Kind == KindArchive && !isOriginal(payload) {
-			return true
-		}
-	}
-	return false
 }
 
 // ResolveArchive returns a view that names the extents of the rounds that are settled in an archive

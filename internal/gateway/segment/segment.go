@@ -19,8 +19,9 @@ const (
 	// ArchiveRoundCount rounds share an archive segment, which is 5 MB with 64 keypers.
 	ArchiveRoundCount = 1024
 
-	recordHeaderSize = 8
-	maxPayloadSize   = 32 << 10
+	// RecordHeaderSize bytes precede each payload of at most MaxPayloadSize bytes.
+	RecordHeaderSize = 8
+	MaxPayloadSize   = 32 << 10
 	// coordinateSize is the size of U's y coordinate. The sealed bid holds the x coordinate.
 	coordinateSize = len(bid.Point{}) / 2
 )
@@ -73,19 +74,26 @@ type Extent struct {
 	RunningHash network.Hash
 }
 
-func (e *Extent) addRecord(payloadSize int, hash network.Hash) {
+// AddRecord extends the extent by a record of a segment of kind, and returns the record's hash.
+func (e *Extent) AddRecord(kind Kind, payload []byte) network.Hash {
+	hash := hashPayload(kind, payload)
+	e.addHash(len(payload), hash)
+	return hash
+}
+
+func (e *Extent) addHash(payloadSize int, hash network.Hash) {
 	var input [2 * len(hash)]byte
 	copy(input[copy(input[:], e.RunningHash[:]):], hash[:])
-	e.Count, e.Size, e.RunningHash = e.Count+1, e.Size+uint64(recordHeaderSize+payloadSize), sha256.Sum256(input[:])
+	e.Count, e.Size, e.RunningHash = e.Count+1, e.Size+uint64(RecordHeaderSize+payloadSize), sha256.Sum256(input[:])
 }
 
 // hashPayload returns the hash of a record. That of a bid's record is the bid hash.
 func hashPayload(kind Kind, payload []byte) network.Hash {
 	if kind == KindBids {
 		payload = payload[min(coordinateSize, len(payload)):]
-	} else if parseLabel(payload).recordType == recordSubstitute {
-		maskEnd := min(labelSize+unhashedSubstituteSize, len(payload))
-		payload = slices.Concat(payload[:labelSize], payload[maskEnd:])
+	} else if ParseLabel(payload).Type == RecordSubstitute {
+		maskEnd := min(LabelSize+unhashedSubstituteSize, len(payload))
+		payload = slices.Concat(payload[:LabelSize], payload[maskEnd:])
 	}
 	return sha256.Sum256(payload)
 }
@@ -97,8 +105,8 @@ func computeChecksum(id ID, offset uint64, sizeAndPayload []byte) uint32 {
 	return crc32.Update(uint32(position>>32)^uint32(position), crcTable, sizeAndPayload)
 }
 
-// appendRecord appends the record at offset whose payload is prefix followed by body.
-func appendRecord(buffer []byte, id ID, offset uint64, prefix, body []byte) []byte {
+// AppendRecord appends the record at offset whose payload is prefix followed by body.
+func AppendRecord(buffer []byte, id ID, offset uint64, prefix, body []byte) []byte {
 	start := len(buffer)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(len(prefix)+len(body)))
 	buffer = append(append(buffer, prefix...), body...)
@@ -106,48 +114,48 @@ func appendRecord(buffer []byte, id ID, offset uint64, prefix, body []byte) []by
 	return buffer
 }
 
-// parseRecord returns the payload of the record that starts data, or nil if it is incomplete or damaged.
-func parseRecord(id ID, offset uint64, data []byte) []byte {
-	if len(data) < recordHeaderSize {
+// ParseRecord returns the payload of the record that starts data, or nil if it is incomplete or damaged.
+func ParseRecord(id ID, offset uint64, data []byte) []byte {
+	if len(data) < RecordHeaderSize {
 		return nil
 	}
 	size := binary.BigEndian.Uint32(data[4:])
-	if size == 0 || size > maxPayloadSize || int(size) > len(data)-recordHeaderSize {
+	if size == 0 || size > MaxPayloadSize || int(size) > len(data)-RecordHeaderSize {
 		return nil
 	}
-	end := recordHeaderSize + size
+	end := RecordHeaderSize + size
 	if binary.BigEndian.Uint32(data) != computeChecksum(id, offset, data[4:end]) {
 		return nil
 	}
-	return data[recordHeaderSize:end:end]
+	return data[RecordHeaderSize:end:end]
 }
 
-// measureIntactPrefix returns the size of the whole, intact records that start data.
-func measureIntactPrefix(id ID, offset uint64, data []byte) (size int) {
+// MeasureIntactPrefix returns the size of the whole, intact records that start data.
+func MeasureIntactPrefix(id ID, offset uint64, data []byte) (size int) {
 	for {
-		payload := parseRecord(id, offset+uint64(size), data[size:])
+		payload := ParseRecord(id, offset+uint64(size), data[size:])
 		if payload == nil {
 			return size
 		}
-		size += recordHeaderSize + len(payload)
+		size += RecordHeaderSize + len(payload)
 	}
 }
 
-// readRecordSize returns the size that the header at the start of data states, with that header.
-func readRecordSize(data []byte) int {
-	return recordHeaderSize + int(binary.BigEndian.Uint32(data[4:]))
+// ReadRecordSize returns the size that the header at the start of data states, with that header.
+func ReadRecordSize(data []byte) int {
+	return RecordHeaderSize + int(binary.BigEndian.Uint32(data[4:]))
 }
 
-// iterateIntactRecords yields the index in data and the payload of each intact record, also of those behind
+// IterateIntactRecords yields the index in data and the payload of each intact record, also of those behind
 // damage. data starts at offset. A size field may be damaged too, so only a checksum shows where a record starts.
-func iterateIntactRecords(id ID, offset uint64, data []byte) iter.Seq2[int, []byte] {
+func IterateIntactRecords(id ID, offset uint64, data []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		for index := 0; index < len(data); index++ {
-			if payload := parseRecord(id, offset+uint64(index), data[index:]); payload != nil {
+			if payload := ParseRecord(id, offset+uint64(index), data[index:]); payload != nil {
 				if !yield(index, payload) {
 					return
 				}
-				index += recordHeaderSize + len(payload) - 1
+				index += RecordHeaderSize + len(payload) - 1
 			}
 		}
 	}

@@ -8,7 +8,7 @@
 //
 // A segment's bytes are a function of the Raft log, so they are equal at every gateway. The replicated
 // state holds only each segment's Extent. An append needs nothing else, and a file may therefore have
-// holes, which Repair fills with the same byte range of any peer. If none has an archive record, Salvage replaces it.
+// holes, which Repair fills with the same byte range of any peer. If none has an archive record, package salvage replaces it.
 //
 // Invariants:
 //   - An append reads no file, so its result is the same whatever this disk lacks.
@@ -16,7 +16,7 @@
 //   - An archive file gains only records that the running hash has verified, or that a salvage has taken from
 //     a copy of the current history (divergence.go).
 //   - A round whose settlement is lost is served only if its anchor, a hash that is left of that settlement, or a complete
-//     ID index verifies its bids (salvage_rounds.go). Otherwise it is missing until Discard.
+//     ID index verifies its bids. Otherwise it is missing until Discard.
 //   - GetInventory claims only what is synced.
 //   - FindBids answers only while the ID index covers every retained bid.
 //   - Only expiry deletes a segment.
@@ -281,4 +281,11 @@ func (s *Store) markReplaced(id ID) {
 	s.version++ // A repair may have verified the original.
 	s.index.invalidateLookups()
 	s.addMissing(id)
+}
+
+// getHeldInventory also claims what is not synced.
+func (s *Store) getHeldInventory() Inventory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.held
 }

@@ -27,7 +27,7 @@ import (
 const (
 	testRound      = 5
 	testBidSize    = bid.MaxSealedSize - bid.MaxPayloadSize + 256
-	testRecordSize = recordHeaderSize + coordinateSize + testBidSize
+	testRecordSize = RecordHeaderSize + coordinateSize + testBidSize
 )
 
 var testID = GetBidsID(testRound)

@@ -31,7 +31,7 @@ type table struct {
 	ends []uint64
 	// hashes holds the bid hashes of a round, and labels the labels of an archive segment.
 	hashes []network.Hash
-	labels []label
+	labels []Label
 	// substituted holds the extents of the rounds whose settlement may be lost. It is replaced, never modified.
 	substituted map[ID]Extent
 	// emptyRounds holds the rounds that have an anchor without bids.
@@ -89,9 +89,9 @@ func (r *segmentReader) extendTable(cached *cachedTable, extent Extent) (table, 
 		if loaded.ends = append(loaded.ends, loaded.extent.Size); r.id.Kind == KindBids {
 			loaded.hashes = append(loaded.hashes, hash)
 		} else {
-			loaded.labels = append(loaded.labels, parseLabel(payload))
+			loaded.labels = append(loaded.labels, ParseLabel(payload))
 			loaded.emptyRounds = appendEmptyRound(loaded.emptyRounds, payload)
-			addSubstitutedExtents(substituted, payload)
+			AddSubstitutedExtents(substituted, payload)
 		}
 	})
 	if err != nil {

@@ -144,7 +144,7 @@ func (f *fileSet) addOriginals(id ID, fetch Fetch) Fetch {
 		}
 		for _, name := range f.originals.list(id) {
 			data := f.readOriginal(name, offset, min(maxBytes, readSize))
-			if size := measureIntactPrefix(id, offset, data); size > 0 {
+			if size := MeasureIntactPrefix(id, offset, data); size > 0 {
 				return data[:size], nil
 			}
 		}

@@ -40,7 +40,7 @@ func (s *Store) appendPayload(id ID, prefix, body []byte, hash network.Hash, key
 	}
 	s.view.Sequence++
 	extent.Sequence = s.view.Sequence
-	extent.addRecord(len(prefix)+len(body), hash)
+	extent.addHash(len(prefix)+len(body), hash)
 	s.view.Extents[id] = extent
 	s.advanceInventories()
 	s.mutex.Unlock()

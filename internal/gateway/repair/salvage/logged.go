@@ -1,27 +1,19 @@
-package segment
+package salvage
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"slices"
 
-	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 )
 
 // maxHashAttemptCount bounds the time of restoreByRunningHash, because each attempt hashes a whole segment.
 const maxHashAttemptCount = 64
 
-// LoggedRecord is an archive record that a log entry produces if it was committed, which may be unknown.
-type LoggedRecord struct {
-	Round network.Round
-	Type  RecordType
-	Data  []byte
-}
-
 // restoreLoggedRecords writes to the gaps of data those of records that a surviving checksum, or the segment's running hash,
 // shows to have been there. Without that evidence, an uncommitted record could change a proof or hide a lost settlement.
-func restoreLoggedRecords(id ID, data []byte, expected Extent, records []LoggedRecord) {
+func restoreLoggedRecords(id segment.ID, data []byte, expected segment.Extent, records []segment.LoggedRecord) {
 	if len(records) == 0 {
 		return
 	}
@@ -33,17 +25,17 @@ func restoreLoggedRecords(id ID, data []byte, expected Extent, records []LoggedR
 	restoreByRunningHash(id, data, expected, payloads)
 }
 
-func restoreByChecksum(id ID, data []byte, payloads [][]byte) {
+func restoreByChecksum(id segment.ID, data []byte, payloads [][]byte) {
 	bySize := map[int][][]byte{}
 	for _, payload := range payloads {
-		bySize[recordHeaderSize+len(payload)] = append(bySize[recordHeaderSize+len(payload)], payload)
+		bySize[segment.RecordHeaderSize+len(payload)] = append(bySize[segment.RecordHeaderSize+len(payload)], payload)
 	}
 	gaps, _ := findGaps(id, data, 0)
 	for _, lost := range gaps {
-		for offset, end := lost.offset, lost.offset+lost.size; offset+recordHeaderSize < end; offset++ {
+		for offset, end := lost.offset, lost.offset+lost.size; offset+segment.RecordHeaderSize < end; offset++ {
 			rest := data[offset:end]
-			for _, payload := range bySize[readRecordSize(rest)] {
-				if record := appendRecord(nil, id, offset, nil, payload); len(record) <= len(rest) && bytes.HasPrefix(rest, record[:recordHeaderSize]) {
+			for _, payload := range bySize[segment.ReadRecordSize(rest)] {
+				if record := segment.AppendRecord(nil, id, offset, nil, payload); len(record) <= len(rest) && bytes.HasPrefix(rest, record[:segment.RecordHeaderSize]) {
 					copy(rest, record)
 				}
 			}
@@ -52,9 +44,9 @@ func restoreByChecksum(id ID, data []byte, payloads [][]byte) {
 }
 
 // restoreByRunningHash fills all gaps or none. payloads can hold the logs of several gateways, so each is tried as the first.
-func restoreByRunningHash(id ID, data []byte, expected Extent, payloads [][]byte) {
+func restoreByRunningHash(id segment.ID, data []byte, expected segment.Extent, payloads [][]byte) {
 	isIntact := map[string]bool{}
-	for _, payload := range iterateIntactRecords(id, 0, data) {
+	for _, payload := range segment.IterateIntactRecords(id, 0, data) {
 		isIntact[string(payload)] = true
 	}
 	missing := slices.DeleteFunc(slices.Clone(payloads), func(payload []byte) bool { return isIntact[string(payload)] })
@@ -72,31 +64,14 @@ func restoreByRunningHash(id ID, data []byte, expected Extent, payloads [][]byte
 }
 
 // fillGapsExactly writes the first of payloads to the gaps in order, and reports whether they leave no byte unfilled.
-func fillGapsExactly(id ID, data []byte, gaps []gap, payloads [][]byte) bool {
+func fillGapsExactly(id segment.ID, data []byte, gaps []gap, payloads [][]byte) bool {
 	for _, lost := range gaps {
 		for offset, end := lost.offset, lost.offset+lost.size; offset < end; payloads = payloads[1:] {
-			if len(payloads) == 0 || uint64(recordHeaderSize+len(payloads[0])) > end-offset {
+			if len(payloads) == 0 || uint64(segment.RecordHeaderSize+len(payloads[0])) > end-offset {
 				return false
 			}
-			offset = uint64(len(appendRecord(data[:offset], id, offset, nil, payloads[0])))
+			offset = uint64(len(segment.AppendRecord(data[:offset], id, offset, nil, payloads[0])))
 		}
 	}
 	return true
-}
-
-// ListGapIndexes returns where a salvage may have lost records of round and recordType: for each substitute of their segment,
-// how many of those records precede it. The result ascends and has no repetition.
-func (s *Store) ListGapIndexes(ctx context.Context, round network.Round, recordType RecordType) (indexes []int, err error) {
-	err = s.readSegment(ctx, GetArchiveID(round), func(_ *segmentReader, loaded *table) error {
-		recordCount := 0
-		for _, found := range loaded.labels {
-			if found == (label{round, recordType}) {
-				recordCount++
-			} else if found.recordType == recordSubstitute {
-				indexes = append(indexes, recordCount)
-			}
-		}
-		return nil
-	})
-	return slices.Compact(indexes), err
 }

@@ -1,4 +1,4 @@
-package segment
+package salvage
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -23,16 +24,12 @@ type roundEvidence struct {
 	gapContents [][]byte
 	// earlierEmpty holds the rounds that another salvage has verified as empty.
 	earlierEmpty roundset.Set
-
-	ids         *idindex.Index
-	lastOffsets map[network.Round]uint64
-	// The ID index has every bid of the rounds in indexed. For those in superseded it may also have other bids.
-	indexed, superseded roundset.Set
+	index        segment.IndexEvidence
 }
 
 // measurement describes the bids that were found for a round.
 type measurement struct {
-	extent  Extent
+	extent  segment.Extent
 	hashes  []network.Hash
 	keys    []idindex.Key
 	offsets []uint64
@@ -41,20 +38,18 @@ type measurement struct {
 }
 
 // collectEvidence takes the merged segment archive, and the rounds of its gaps.
-func (s *Store) collectEvidence(
-	ctx context.Context, id ID, archive []byte, gaps []gap, copies []Copy, rounds roundset.Set,
+func collectEvidence(
+	ctx context.Context, store *segment.Store, id segment.ID, archive []byte, gaps []gap, copies []segment.Copy, rounds roundset.Set,
 ) (_ *roundEvidence, err error) {
-	e := &roundEvidence{anchoredSets: listAnchoredSets(archive, id), ids: s.index.ids, indexed: s.index.getIndexedRounds()}
+	e := &roundEvidence{anchoredSets: listAnchoredSets(archive, id)}
 	unanchored := rounds.Subtract(roundset.CollectRounds(slices.Collect(maps.Keys(e.anchoredSets))))
-	if e.lastOffsets, err = s.index.ids.FindLastOffsets(ctx, unanchored); err != nil {
+	if e.index, err = store.CollectIndexEvidence(ctx, unanchored); err != nil {
 		return nil, err
 	}
-	// The scan may have found the index damaged.
-	e.indexed, e.superseded = e.indexed.Intersect(s.index.getIndexedRounds()), s.divergence.get().segments.Bids
 	for _, source := range copies {
 		contents := make([][]byte, len(gaps))
 		for i, lost := range gaps {
-			if contents[i], err = readRawRange(ctx, source.Read, id, lost.offset, lost.size); err != nil {
+			if contents[i], err = segment.ReadRawRange(ctx, source.Read, id, lost.offset, lost.size); err != nil {
 				return nil, err
 			}
 		}
@@ -69,10 +64,10 @@ func (s *Store) collectEvidence(
 // measureRounds adds to extents those of rounds whose bids in copies it can verify, and returns those that it can verify as empty.
 // extents holds what earlier salvages have verified. One that contradicts an anchor is removed.
 func (e *roundEvidence) measureRounds(
-	ctx context.Context, view View, copies []Copy, rounds roundset.Set, extents map[network.Round]Extent,
+	ctx context.Context, view segment.View, copies []segment.Copy, rounds roundset.Set, extents map[network.Round]segment.Extent,
 ) (roundset.Set, error) {
 	var empty []network.Round
-	for id := range (Rounds{Bids: rounds.Subtract(view.Discarded)}).All() {
+	for id := range (segment.Rounds{Bids: rounds.Subtract(view.Discarded)}).All() {
 		set, isAnchored := e.anchoredSets[id.Round]
 		if count := extents[id.Round].Count; count > 0 && (!isAnchored || count == set.BidCount) {
 			continue
@@ -100,8 +95,8 @@ func (e *roundEvidence) measureRounds(
 
 // orderSources puts the copies that claim id first, because the others are more likely to have wrong records.
 // The other copies of another generation count only for an anchored round.
-func orderSources(copies []Copy, view View, id ID, isAnchored bool) []Copy {
-	var claiming, others []Copy
+func orderSources(copies []segment.Copy, view segment.View, id segment.ID, isAnchored bool) []segment.Copy {
+	var claiming, others []segment.Copy
 	for _, source := range copies {
 		if !source.Inventory.FindMissing(view).Contains(id) {
 			claiming = append(claiming, source)
@@ -115,23 +110,15 @@ func orderSources(copies []Copy, view View, id ID, isAnchored bool) []Copy {
 // verifyRound reports whether found is exactly what the log has committed for round.
 func (e *roundEvidence) verifyRound(round network.Round, found measurement) (bool, error) {
 	set := proof.ComputeBidSet(round, found.hashes)
-	lastOffset, hasIndexedBid := e.lastOffsets[round]
 	switch anchored, isAnchored := e.anchoredSets[round]; {
 	case isAnchored:
 		return set == anchored, nil
 	case set.BidCount == 0:
-		return found.isEnd && !hasIndexedBid && (e.indexed.Contains(round) || e.earlierEmpty.Contains(round)), nil
+		return found.isEnd && !e.index.HasBid(round) && (e.index.CoversRound(round) || e.earlierEmpty.Contains(round)), nil
 	case e.hasCommittedHash(found.extent.RunningHash) || e.hasCommittedHash(set.OrderHash):
 		return true, nil
-	case !e.indexed.Contains(round) || e.superseded.Contains(round) || lastOffset != found.offsets[set.BidCount-1]:
-		return false, nil
 	}
-	for i, key := range found.keys {
-		if locations, err := e.ids.Find(key); err != nil || !slices.Contains(locations, idindex.Location{Round: round, Offset: found.offsets[i]}) {
-			return false, err
-		}
-	}
-	return true, nil
+	return e.index.VerifyBids(round, found.keys, found.offsets)
 }
 
 func (e *roundEvidence) hasCommittedHash(hash network.Hash) bool {
@@ -140,15 +127,15 @@ func (e *roundEvidence) hasCommittedHash(hash network.Hash) bool {
 
 // findEarlierEmptyRounds returns those of rounds that are empty for a copy whose substitutes fill all gaps. contents holds its bytes of each.
 // Its gateway may have had a better ID index, or the rounds may have expired since.
-func findEarlierEmptyRounds(id ID, gaps []gap, contents [][]byte, rounds roundset.Set) roundset.Set {
-	extents := map[ID]Extent{}
+func findEarlierEmptyRounds(id segment.ID, gaps []gap, contents [][]byte, rounds roundset.Set) roundset.Set {
+	extents := map[segment.ID]segment.Extent{}
 	for i, lost := range gaps {
 		// An original record has become readable since the merge, and may be a settlement.
-		if measureIntactPrefix(id, lost.offset, contents[i]) < len(contents[i]) || hasOriginalRecord(id, lost.offset, contents[i]) {
+		if segment.MeasureIntactPrefix(id, lost.offset, contents[i]) < len(contents[i]) || segment.HasOriginalRecord(id, lost.offset, contents[i]) {
 			return nil
 		}
-		for _, payload := range iterateIntactRecords(id, lost.offset, contents[i]) {
-			addSubstitutedExtents(extents, payload)
+		for _, payload := range segment.IterateIntactRecords(id, lost.offset, contents[i]) {
+			segment.AddSubstitutedExtents(extents, payload)
 		}
 	}
 	for occupied := range extents {
@@ -158,13 +145,13 @@ func findEarlierEmptyRounds(id ID, gaps []gap, contents [][]byte, rounds roundse
 }
 
 // listAnchoredSets returns the bid sets of the intact anchors in archive.
-func listAnchoredSets(archive []byte, id ID) map[network.Round]proof.BidSet {
+func listAnchoredSets(archive []byte, id segment.ID) map[network.Round]proof.BidSet {
 	sets := map[network.Round]proof.BidSet{}
-	for _, payload := range iterateIntactRecords(id, 0, archive) {
-		if parseLabel(payload).recordType != RecordAnchor {
+	for _, payload := range segment.IterateIntactRecords(id, 0, archive) {
+		if segment.ParseLabel(payload).Type != segment.RecordAnchor {
 			continue
 		}
-		if anchor, err := proof.ParseAnchor(payload[labelSize:]); err == nil {
+		if anchor, err := proof.ParseAnchor(payload[segment.LabelSize:]); err == nil {
 			sets[anchor.Round] = anchor.BidSet
 		}
 	}
@@ -172,21 +159,20 @@ func listAnchoredSets(archive []byte, id ID) map[network.Round]proof.BidSet {
 }
 
 // measureSegment reads up to maxCount records of a round, for as long as copies have the next one.
-func measureSegment(ctx context.Context, copies []Copy, id ID, maxCount uint64) (found measurement, err error) {
+func measureSegment(ctx context.Context, copies []segment.Copy, id segment.ID, maxCount uint64) (found measurement, err error) {
 	for found.extent.Count < maxCount {
 		var records []byte
-		if records, found.isEnd, err = readBestRecords(ctx, copies, id, found.extent.Size); err != nil || len(records) == 0 {
+		if records, found.isEnd, err = segment.ReadBestRecords(ctx, copies, id, found.extent.Size); err != nil || len(records) == 0 {
 			break
 		}
-		for _, payload := range iterateIntactRecords(id, found.extent.Size, records) {
-			var stored Bid
-			if found.extent.Count == maxCount || stored.parse(payload) != nil {
+		for _, payload := range segment.IterateIntactRecords(id, found.extent.Size, records) {
+			var stored segment.Bid
+			if found.extent.Count == maxCount || stored.ParsePayload(payload) != nil {
 				return found, nil
 			}
-			hash := hashPayload(id.Kind, payload)
-			found.hashes, found.offsets = append(found.hashes, hash), append(found.offsets, found.extent.Size)
+			found.offsets = append(found.offsets, found.extent.Size)
 			found.keys = append(found.keys, idindex.ComputeKey(stored.Trader, stored.ID))
-			found.extent.addRecord(len(payload), hash)
+			found.hashes = append(found.hashes, found.extent.AddRecord(id.Kind, payload))
 		}
 	}
 	return found, err
