@@ -80,6 +80,8 @@ type RefusalError struct {
 	isExposure bool
 	// isNeverScheduled marks ErrUnscheduled for a round that is invalid or before the schedule.
 	isNeverScheduled bool
+	// isRoundIncomplete marks a refusal by a round that may have lost an earlier copy of the bid.
+	isRoundIncomplete bool
 }
 
 func (e *RefusalError) Error() string { return fmt.Sprintf("%v: %s", e.Reason, e.Message) }
@@ -96,7 +98,15 @@ func (e *RefusalError) GetReasonName() string {
 	return strings.ToLower(strings.TrimPrefix(name.String(), "REFUSAL_REASON_"))
 }
 
+var incompleteRoundReasons = map[tuvalov1.RefusalReason]error{
+	tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED: ErrTooLate,
+	tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_FULL:   ErrRoundFull,
+}
+
 func newRefusalError(refusal *tuvalov1.Refusal) *RefusalError {
+	if reason, isRoundIncomplete := incompleteRoundReasons[refusal.GetReason()]; isRoundIncomplete {
+		return &RefusalError{Reason: reason, Message: refusal.GetMessage(), isRoundIncomplete: true}
+	}
 	reason, known := refusalReasons[refusal.GetReason()]
 	if !known {
 		reason = fmt.Errorf("refusal reason %d", refusal.GetReason())
@@ -115,7 +125,7 @@ func newRefusalError(refusal *tuvalov1.Refusal) *RefusalError {
 func (e *RefusalError) isFinal() bool {
 	for _, reason := range []error{ErrMalformed, ErrOversized, ErrBadSignature, ErrWrongEpoch, ErrTooLate, ErrIDConflict, ErrRoundFull} {
 		if errors.Is(e.Reason, reason) {
-			return true
+			return !e.isRoundIncomplete
 		}
 	}
 	return e.isNeverScheduled

@@ -86,6 +86,9 @@ func TestRefusalByALimitDoesNotDenyAnEarlierCopy(t *testing.T) {
 		tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING:  client.ErrMarketRetiring,
 		tuvalov1.RefusalReason_REFUSAL_REASON_NOT_ENROLLED:     client.ErrNotEnrolled,
 		tuvalov1.RefusalReason_REFUSAL_REASON_UNSCHEDULED:      client.ErrUnscheduled,
+
+		tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED: client.ErrTooLate,
+		tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_FULL:   client.ErrRoundFull,
 	} {
 		t.Run(reason.String(), func(t *testing.T) {
 			ctx, m := devnettest.NewContext(t), startMockNetwork(t, editAnswer(func(_ *mockNetwork, answer *tuvalov1.SubmitBidsResponse) {

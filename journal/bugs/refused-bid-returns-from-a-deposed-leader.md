@@ -33,10 +33,21 @@ A refusal as too late was also confirmed only under a long cutoff margin. Gatewa
 
 By reading, a start is still lost if more than 44 elections follow it while the keypers are away, the logs are compacted past it, and every gateway restarts.
 
-**Open: a survivor of an earlier generation.** A first recovery loses an acknowledged bid, and the market refuses it as too late. A second recovery from a backup of the first generation brings it back.
-The round is marked throughout. The survivor has applied that bid, so no truncation removes it, and dropping it would destroy the only copy of an acknowledged bid.
-We tried to answer `EXPIRED`, which means "no longer known", for every marked round. That gives a false cause, and `TestRecoveryFromADeposedLeaderStoresNoRefusedBid` failed, because a final refusal became an unknown one.
-A fix needs a refusal that names the mark. `recoverytest.TestRecoveryFromAnEarlierGenerationStoresNoRefusedBid` is the expected failure.
+**A survivor of an earlier generation.** A first recovery lost an acknowledged bid, and the market refused it as too late. A second recovery from a backup of the first generation brought it back.
+We had taken the second recovery for the bug. But the refusal is false already without it: the round had closed *with* the bid, and the exchange may have opened it before the loss.
+
+| Option | Verdict |
+|---|---|
+| The second recovery empties the rounds that a later generation has closed | Destroys the only copy of acknowledged bids, and leaves the false refusal. Not built |
+| `EXPIRED`, which means "no longer known", for every marked round | Tried. It gives a false cause, and an unknown outcome also for a bid that was never sent before |
+| `TOO_LATE` with a flag | Released clients ignore the flag, and keep the wrong answer. Not built |
+| **Two new reasons,** `INCOMPLETE_ROUND_CLOSED` and `INCOMPLETE_ROUND_FULL` | By reading, released SDKs take a reason that they do not know as denying only its own call, which is what these mean |
+
+Lookups and proofs of absence already followed this rule. A full round had the same bug, because a recovery keeps it full. The new SDKs still report "too late" or "round full" for a bid of which they sent no other copy.
+A bid that was truly refused before the recovery gets the new reason too when it is sent again, because the gateways cannot tell it from a lost one.
+
+The expected failure had demanded the false refusal, and then that the acknowledged bid stay lost. `TestGenerationThatLacksAnAcknowledgedBidDoesNotDenyIt` replaces it with the same steps, and failed before the fix.
+The scenarios' checker had excused that refusal, and now reports it.
 
 **Tests,** all in `recoverytest` and all of a client's answer. `TestRecoveryFromADeposedLeaderStoresNoRefusedBid`, `TestRecoveryFromANonVotingGatewayAfterManyElectionsStoresNoRefusedBid`,
 `TestRecoveryFromARemovedGatewayAfterManyElectionsStoresNoRefusedBid` and `TestRecoveryAfterAnUnreportedTermStoresNoRefusedBid` failed before their fixes. So did

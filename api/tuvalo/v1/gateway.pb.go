@@ -95,6 +95,10 @@ const (
 	RefusalReason_REFUSAL_REASON_ROUND_FULL   RefusalReason = 10
 	// The round's bids are past their retention, so whether this bid was among them is no longer known.
 	RefusalReason_REFUSAL_REASON_EXPIRED RefusalReason = 11
+	// These replace TOO_LATE and ROUND_FULL for a round that a recovery has marked as incomplete. This request has not stored the bid.
+	// But an earlier copy may have been stored and lost: the exchange may have opened it, and another recovery may restore it.
+	RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED RefusalReason = 110
+	RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_FULL   RefusalReason = 111
 	// The market admits no new bids.
 	RefusalReason_REFUSAL_REASON_MARKET_RETIRING RefusalReason = 50
 	// The trader has used up its share of the round. Do not retry: the small reserve that remains is for cancellations.
@@ -104,36 +108,40 @@ const (
 // Enum value maps for RefusalReason.
 var (
 	RefusalReason_name = map[int32]string{
-		0:  "REFUSAL_REASON_UNSPECIFIED",
-		1:  "REFUSAL_REASON_MALFORMED",
-		2:  "REFUSAL_REASON_OVERSIZED",
-		3:  "REFUSAL_REASON_BAD_SIGNATURE",
-		4:  "REFUSAL_REASON_NOT_ENROLLED",
-		5:  "REFUSAL_REASON_UNSCHEDULED",
-		6:  "REFUSAL_REASON_WRONG_EPOCH",
-		7:  "REFUSAL_REASON_TOO_LATE",
-		8:  "REFUSAL_REASON_ID_CONFLICT",
-		9:  "REFUSAL_REASON_RATE_LIMITED",
-		10: "REFUSAL_REASON_ROUND_FULL",
-		11: "REFUSAL_REASON_EXPIRED",
-		50: "REFUSAL_REASON_MARKET_RETIRING",
-		90: "REFUSAL_REASON_ROUND_SHARE_USED",
+		0:   "REFUSAL_REASON_UNSPECIFIED",
+		1:   "REFUSAL_REASON_MALFORMED",
+		2:   "REFUSAL_REASON_OVERSIZED",
+		3:   "REFUSAL_REASON_BAD_SIGNATURE",
+		4:   "REFUSAL_REASON_NOT_ENROLLED",
+		5:   "REFUSAL_REASON_UNSCHEDULED",
+		6:   "REFUSAL_REASON_WRONG_EPOCH",
+		7:   "REFUSAL_REASON_TOO_LATE",
+		8:   "REFUSAL_REASON_ID_CONFLICT",
+		9:   "REFUSAL_REASON_RATE_LIMITED",
+		10:  "REFUSAL_REASON_ROUND_FULL",
+		11:  "REFUSAL_REASON_EXPIRED",
+		110: "REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED",
+		111: "REFUSAL_REASON_INCOMPLETE_ROUND_FULL",
+		50:  "REFUSAL_REASON_MARKET_RETIRING",
+		90:  "REFUSAL_REASON_ROUND_SHARE_USED",
 	}
 	RefusalReason_value = map[string]int32{
-		"REFUSAL_REASON_UNSPECIFIED":      0,
-		"REFUSAL_REASON_MALFORMED":        1,
-		"REFUSAL_REASON_OVERSIZED":        2,
-		"REFUSAL_REASON_BAD_SIGNATURE":    3,
-		"REFUSAL_REASON_NOT_ENROLLED":     4,
-		"REFUSAL_REASON_UNSCHEDULED":      5,
-		"REFUSAL_REASON_WRONG_EPOCH":      6,
-		"REFUSAL_REASON_TOO_LATE":         7,
-		"REFUSAL_REASON_ID_CONFLICT":      8,
-		"REFUSAL_REASON_RATE_LIMITED":     9,
-		"REFUSAL_REASON_ROUND_FULL":       10,
-		"REFUSAL_REASON_EXPIRED":          11,
-		"REFUSAL_REASON_MARKET_RETIRING":  50,
-		"REFUSAL_REASON_ROUND_SHARE_USED": 90,
+		"REFUSAL_REASON_UNSPECIFIED":             0,
+		"REFUSAL_REASON_MALFORMED":               1,
+		"REFUSAL_REASON_OVERSIZED":               2,
+		"REFUSAL_REASON_BAD_SIGNATURE":           3,
+		"REFUSAL_REASON_NOT_ENROLLED":            4,
+		"REFUSAL_REASON_UNSCHEDULED":             5,
+		"REFUSAL_REASON_WRONG_EPOCH":             6,
+		"REFUSAL_REASON_TOO_LATE":                7,
+		"REFUSAL_REASON_ID_CONFLICT":             8,
+		"REFUSAL_REASON_RATE_LIMITED":            9,
+		"REFUSAL_REASON_ROUND_FULL":              10,
+		"REFUSAL_REASON_EXPIRED":                 11,
+		"REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED": 110,
+		"REFUSAL_REASON_INCOMPLETE_ROUND_FULL":   111,
+		"REFUSAL_REASON_MARKET_RETIRING":         50,
+		"REFUSAL_REASON_ROUND_SHARE_USED":        90,
 	}
 )
 
@@ -2748,7 +2756,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fLIMIT_TRADER\x10\x01\x12\x16\n" +
 	"\x12LIMIT_GATEWAY_LOAD\x10\x02\x12\x14\n" +
-	"\x10LIMIT_DISK_SPACE\x10\x03*\xd0\x03\n" +
+	"\x10LIMIT_DISK_SPACE\x10\x03*\xa6\x04\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_REASON_MALFORMED\x10\x01\x12\x1c\n" +
@@ -2762,7 +2770,9 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x1bREFUSAL_REASON_RATE_LIMITED\x10\t\x12\x1d\n" +
 	"\x19REFUSAL_REASON_ROUND_FULL\x10\n" +
 	"\x12\x1a\n" +
-	"\x16REFUSAL_REASON_EXPIRED\x10\v\x12\"\n" +
+	"\x16REFUSAL_REASON_EXPIRED\x10\v\x12*\n" +
+	"&REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED\x10n\x12(\n" +
+	"$REFUSAL_REASON_INCOMPLETE_ROUND_FULL\x10o\x12\"\n" +
 	"\x1eREFUSAL_REASON_MARKET_RETIRING\x102\x12#\n" +
 	"\x1fREFUSAL_REASON_ROUND_SHARE_USED\x10Z2\x96\x03\n" +
 	"\n" +

@@ -98,6 +98,8 @@ type Outcome struct {
 	Verdict bidlog.Verdict
 	// Explanation accompanies a refusal.
 	Explanation string
+	// IsRoundIncomplete is set by the verdict's confirmation if a recovery has marked the bid's round.
+	IsRoundIncomplete bool
 
 	request       *request
 	bidsPerSecond uint32

@@ -9,17 +9,16 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
-	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// listIncompleteRounds returns the marked rounds among those of receipts.
-func listIncompleteRounds(marked roundset.Set, receipts []proof.Receipt) (rounds []uint64) {
-	for i := range receipts {
-		if marked.Contains(receipts[i].Round) {
-			rounds = append(rounds, uint64(receipts[i].Round))
+// listIncompleteRounds returns the marked rounds among those of the stored bids.
+func listIncompleteRounds(outcomes []admission.Outcome) (rounds []uint64) {
+	for i := range outcomes {
+		if outcome := &outcomes[i]; outcome.Verdict.IsStored() && outcome.IsRoundIncomplete {
+			rounds = append(rounds, uint64(outcome.Sealed.Round))
 		}
 	}
 	slices.Sort(rounds)

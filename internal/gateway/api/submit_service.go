@@ -50,6 +50,12 @@ var refusalForms = map[bidlog.Verdict]struct {
 	bidlog.VerdictLowOnSpace:     {"low_on_space", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_DISK_SPACE},
 }
 
+// incompleteRoundReasons replaces each final reason that rests on a round's lack of the bid. A marked round may have lost the bid.
+var incompleteRoundReasons = map[bidlog.Verdict]tuvalov1.RefusalReason{
+	bidlog.VerdictTooLate:   tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED,
+	bidlog.VerdictRoundFull: tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_FULL,
+}
+
 // submitService is the part of BidService that admits bids.
 type submitService struct {
 	admitter          *admission.Admitter
@@ -108,7 +114,6 @@ func (s *submitService) submitBids(ctx context.Context, request *tuvalov1.Submit
 			})
 		}
 	}
-	incompleteRounds := listIncompleteRounds(s.barrier.GetIncompleteRounds(), receipts)
 	s.signer.signReceipts(receipts, rosterVersion, request.GetAcceptReceiptPaths())
 	verdicts, elapsed := make([]*tuvalov1.Verdict, len(outcomes)), time.Since(start).Seconds()
 	for i := range outcomes {
@@ -120,13 +125,17 @@ func (s *submitService) submitBids(ctx context.Context, request *tuvalov1.Submit
 		receipts = receipts[1:]
 		s.metrics.acknowledgeSeconds.Observe(elapsed)
 	}
-	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IncompleteRounds: incompleteRounds}, nil
+	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IncompleteRounds: listIncompleteRounds(outcomes)}, nil
 }
 
 func (s *submitService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refusal {
 	form := refusalForms[outcome.Verdict]
 	s.metrics.refusals.WithLabelValues(form.label).Inc()
 	refusal := &tuvalov1.Refusal{Reason: form.reason, Limit: form.limit, Message: outcome.Explanation}
+	if reason, isReplaced := incompleteRoundReasons[outcome.Verdict]; isReplaced && outcome.IsRoundIncomplete {
+		refusal.Reason, refusal.Message = reason, fmt.Sprintf("round %d takes no more bids and lacks this one, "+
+			"but a recovery has marked it as incomplete, so an earlier copy may have been stored", outcome.Sealed.Round)
+	}
 	if outcome.Verdict == bidlog.VerdictUnscheduled {
 		_, last := s.getScheduledRange()
 		refusal.LastScheduledRound = uint64(last)

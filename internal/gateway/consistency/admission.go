@@ -20,7 +20,9 @@ func (b *Barrier) ConfirmAdmission(ctx context.Context, admit func() ([]admissio
 	err = b.witness.Confirm(ctx, func() (_ bool, err error) {
 		if len(decided) > 0 {
 			// A second admission could store a refused bid behind its trader's later ones.
-			return true, b.checkVerdicts(decided)
+			err = b.checkVerdicts(decided)
+			b.flagIncompleteRounds(decided)
+			return true, err
 		}
 		outcomes, err = admit()
 		for i := range outcomes {
@@ -34,9 +36,18 @@ func (b *Barrier) ConfirmAdmission(ctx context.Context, admit func() ([]admissio
 		if len(decided) > 0 && err == nil {
 			err = b.waitForRefusingCloses(ctx, decided)
 		}
+		b.flagIncompleteRounds(decided)
 		return len(decided) > 0, err
 	})
 	return outcomes, err
+}
+
+// flagIncompleteRounds follows the reads behind the verdicts, so that it sees each recovery that has affected them.
+func (b *Barrier) flagIncompleteRounds(decided []*admission.Outcome) {
+	marked := b.log.GetIncompleteRounds()
+	for _, outcome := range decided {
+		outcome.IsRoundIncomplete = outcome.IsRoundIncomplete || marked.Contains(outcome.Sealed.Round)
+	}
 }
 
 // waitForRefusingCloses makes the confirmation cover a close that only the leader has applied so far.

@@ -118,6 +118,7 @@ func TestEachFollowUpCheckFindsItsMutation(t *testing.T) {
 			f.Receipt, f.Refusal, f.Bid.Outcome = nil, RefusalTooLate, OutcomeUnknown
 		}},
 		{"wrong_refusal", absentResubmission, func(_ *History, f *FollowUp) { f.Refusal = RefusalConflict }},
+		{"wrong_refusal", absentResubmission, func(_ *History, f *FollowUp) { f.Refusal = RefusalIncompleteRoundClosed }},
 		{"wrong_refusal", absentLookup, func(_ *History, f *FollowUp) { f.Refusal = "internal" }},
 		{"conflict_not_refused", storedConflict, func(_ *History, f *FollowUp) { f.Refusal = "" }},
 		{"conflict_not_refused", storedConflict, func(_ *History, f *FollowUp) { f.Refusal = RefusalTooLate }},

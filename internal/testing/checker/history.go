@@ -152,6 +152,8 @@ const (
 const (
 	RefusalConflict = "REFUSAL_REASON_ID_CONFLICT"
 	RefusalTooLate  = "REFUSAL_REASON_TOO_LATE"
+	// RefusalIncompleteRoundClosed replaces RefusalTooLate for a marked round.
+	RefusalIncompleteRoundClosed = "REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED"
 	// RefusalRateLimited is true only for a bid that is not stored.
 	RefusalRateLimited = "REFUSAL_REASON_RATE_LIMITED"
 	// RefusalDiskSpace is the reason RATE_LIMITED with this limit.

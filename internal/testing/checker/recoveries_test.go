@@ -39,7 +39,7 @@ func createRecoveryHistory(fixture *networktest.Network) *History {
 	})
 	h.FollowUps = []FollowUp{
 		{Kind: FollowUpLookup, Bid: h.Bids[2], AnsweredAt: end, Expired: true},
-		{Kind: FollowUpResubmission, Bid: h.Bids[2], AnsweredAt: end, Refusal: RefusalTooLate},
+		{Kind: FollowUpResubmission, Bid: h.Bids[2], AnsweredAt: end, Refusal: RefusalIncompleteRoundClosed},
 	}
 	return h
 }
@@ -123,6 +123,7 @@ func TestEachRecoveryRuleFindsItsMutation(t *testing.T) {
 			h.Bids[0].Outcome = OutcomeUnknown
 			h.FollowUps[0].Bid = h.Bids[0]
 		}},
+		"a final refusal of a lost bid":      {[]string{"wrong_refusal"}, func(h *History) { h.FollowUps[1].Refusal = RefusalTooLate }},
 		"a refused bid of an unmarked round": {[]string{"not_idempotent"}, func(h *History) { h.FollowUps[1].Bid = h.Bids[0] }},
 		"a lost anchor of a marked round":    {nil, func(h *History) { addAnchor(h, &h.Proofs[3]) }},
 		"a lost anchor of an unmarked round": {[]string{"lost_anchor"}, func(h *History) {

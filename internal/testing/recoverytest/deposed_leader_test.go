@@ -21,7 +21,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -90,7 +89,7 @@ func TestRecoveryFromADeposedLeaderStoresNoRefusedBid(t *testing.T) {
 		return devnettest.RunCommandInProcess(ctx, "", io.Discard, "admin", "recover", "--admin", deposed.AdminURL)
 	})
 	require.NotNil(t, requireVerdict(deposed, acknowledged).GetReceipt())
-	require.Equal(t, tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE, requireVerdict(deposed, refused).GetRefusal().GetReason())
+	require.Equal(t, tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED, requireVerdict(deposed, refused).GetRefusal().GetReason())
 }
 
 // replacedBid is a bid that only a deposed leader has logged, after it has acknowledged another for the same round.
@@ -201,7 +200,7 @@ func (r *replacedBid) checkRecovery(survivor *devnettest.InProcessNode, wiped []
 		return devnettest.RunCommandInProcess(r.ctx, "", io.Discard, "admin", "recover", "--admin", survivor.AdminURL)
 	})
 	require.NotNil(r.t, r.fetchVerdict(wiped[0], r.acknowledged).GetReceipt())
-	r.requireRefusal(wiped[0])
+	require.Equal(r.t, tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED, r.fetchVerdict(wiped[0], r.refused).GetRefusal().GetReason())
 }
 
 func TestRecoveryFromANonVotingGatewayAfterManyElectionsStoresNoRefusedBid(t *testing.T) {
@@ -282,8 +281,8 @@ func TestBidIsRefusedAsTooLateOnlyOnceTheCloseIsConfirmed(t *testing.T) {
 	r.closeRound(r.deposed)
 }
 
-// The second generation lacks the bid and refuses it. The third starts from a backup of the first.
-func TestRecoveryFromAnEarlierGenerationStoresNoRefusedBid(t *testing.T) {
+// The second generation lacks a bid with which its round has closed. The third starts from a backup of the first, and has it again.
+func TestGenerationThatLacksAnAcknowledgedBidDoesNotDenyIt(t *testing.T) {
 	t.Parallel()
 	r := newRun(t, startCluster(t, 1), "", 1)
 	r.submitBids()
@@ -305,9 +304,8 @@ func TestRecoveryFromAnEarlierGenerationStoresNoRefusedBid(t *testing.T) {
 	withBid := r.copyRunningGateways()
 	r.fetchRoot(sealed.Round)
 	restoreGateways(withoutBid)
-	require.Equal(t, tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE, fetchVerdict().GetRefusal().GetReason())
+	require.Equal(t, tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED, fetchVerdict().GetRefusal().GetReason())
 	restoreGateways(withBid)
-	verdict := fetchVerdict()
+	require.NotNil(t, fetchVerdict().GetReceipt())
 	require.True(t, r.fetchAnswers(r.gateways[0], r.client).IncompleteRounds.Contains(sealed.Round))
-	knownbug.ExpectFailure(t, "a backup from before an earlier recovery brings the bid back", func(t require.TestingT) { require.Nil(t, verdict.GetReceipt()) })
 }

@@ -119,7 +119,7 @@ func classifyVerdict(verdict *tuvalov1.Verdict) checker.Outcome {
 		return checker.OutcomeAcknowledged
 	}
 	switch verdict.GetRefusal().GetReason() {
-	case tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE:
+	case tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE, tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED:
 		return checker.OutcomeTooLate
 	case tuvalov1.RefusalReason_REFUSAL_REASON_UNSCHEDULED:
 		return checker.OutcomeUnscheduled

@@ -137,7 +137,7 @@ func (r *recorder) submitLateBids(ctx context.Context, round network.Round) {
 				record.Outcome, record.Error = checker.OutcomeRefused, gateway.Name+": "+refusal.GetMessage()
 				if refusal == nil {
 					record.Outcome = checker.OutcomeAcknowledged
-				} else if refusal.GetReason() == tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE {
+				} else if classifyVerdict(response.Msg.GetVerdicts()[0]) == checker.OutcomeTooLate {
 					record.Outcome = checker.OutcomeTooLate
 				} else if refusal.GetLimit() == tuvalov1.Limit_LIMIT_GATEWAY_LOAD {
 					record.Outcome = checker.OutcomeOverloaded

@@ -20,7 +20,7 @@ import { extendChainFromFile } from "./roster-file.js";
 import { NeverScheduledError, Schedule, type TimedStatus } from "./schedule.js";
 import type { SealedBid } from "./sealed.js";
 import { type Anchor, decodeReceipt, type Inclusion, type Receipt, type Release, verifyInclusion, verifyReceipt } from "./statements.js";
-import { FINAL_REASONS, Submitter } from "./submit.js";
+import { isFinal, Submitter } from "./submit.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
 /** Bounds how long silent gateways delay `findRoundAfter` while the others are not ready. */
@@ -69,7 +69,7 @@ export interface Lookup {
 /** Reports whether an earlier copy may be stored, or be on its way into the log, despite `error`. A `RangeError` is about an argument, not the bid. */
 function ignoresEarlierCopies(error: unknown): boolean {
   if (error instanceof NeverScheduledError) return false;
-  return error instanceof RefusalError ? !FINAL_REASONS.has(error.reason) : !(error instanceof RangeError);
+  return error instanceof RefusalError ? !isFinal(error) : !(error instanceof RangeError);
 }
 
 /**

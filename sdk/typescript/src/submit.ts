@@ -22,7 +22,20 @@ const EXPOSURE_CHECK_INTERVAL_MS = 4;
 const DEFAULT_SEND_MARGIN_MS = 100;
 
 /** Every gateway gives these verdicts from now on, so a copy of the bid that is still in flight cannot be stored either. */
-export const FINAL_REASONS = new Set<RefusalReason>(["malformed", "oversized", "bad_signature", "wrong_epoch", "too_late", "id_conflict", "round_full"]);
+const FINAL_REASONS = new Set<RefusalReason>(["malformed", "oversized", "bad_signature", "wrong_epoch", "too_late", "id_conflict", "round_full"]);
+
+const INCOMPLETE_ROUND_REASONS = new Map<WireReason, RefusalReason>([
+  [WireReason.INCOMPLETE_ROUND_CLOSED, "too_late"],
+  [WireReason.INCOMPLETE_ROUND_FULL, "round_full"],
+]);
+
+/** A refusal by a round that may have lost an earlier copy of the bid. */
+class IncompleteRoundError extends RefusalError {}
+
+/** Reports whether `refusal` also denies every other copy of its bid. */
+export function isFinal(refusal: RefusalError): boolean {
+  return FINAL_REASONS.has(refusal.reason) && !(refusal instanceof IncompleteRoundError);
+}
 
 interface Submission {
   bid: SealedBid;
@@ -61,8 +74,11 @@ function confirmCopies(submissions: Submission[]): void {
 function explainRefusal({ bid, unansweredCount }: Submission, refusal: Refusal): Error {
   const reason = (WireReason[refusal.reason]?.toLowerCase() ?? "unspecified") as RefusalReason;
   const limit = (refusal.limit ? WireLimit[refusal.limit]?.toLowerCase() : undefined) as Limit | undefined;
-  const error = new RefusalError(reason, refusal.message, Number(refusal.lastScheduledRound) || undefined, limit);
-  return reason !== "expired" && (unansweredCount === 0 || FINAL_REASONS.has(reason)) ? error : new UnknownOutcomeError(bid, error);
+  const incompleteReason = INCOMPLETE_ROUND_REASONS.get(refusal.reason);
+  const error = incompleteReason
+    ? new IncompleteRoundError(incompleteReason, refusal.message)
+    : new RefusalError(reason, refusal.message, Number(refusal.lastScheduledRound) || undefined, limit);
+  return reason !== "expired" && (unansweredCount === 0 || isFinal(error)) ? error : new UnknownOutcomeError(bid, error);
 }
 
 export class Submitter {

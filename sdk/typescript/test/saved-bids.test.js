@@ -90,7 +90,7 @@ test("a refusal by a limit does not deny an earlier copy", async () => {
     return createClient(async () => new Response(body, { headers: { "content-type": "application/proto" } })).submit(await parseBid(bytes), options);
   };
   await assert.rejects(submitParsedBid({ reason: RefusalReason.RATE_LIMITED, limit: Limit.TRADER }), UnknownOutcomeError);
-  for (const reason of [RefusalReason.ROUND_SHARE_USED, RefusalReason.MARKET_RETIRING, RefusalReason.NOT_ENROLLED, RefusalReason.UNSCHEDULED]) {
+  for (const reason of [RefusalReason.ROUND_SHARE_USED, RefusalReason.MARKET_RETIRING, RefusalReason.NOT_ENROLLED, RefusalReason.UNSCHEDULED, RefusalReason.INCOMPLETE_ROUND_CLOSED]) {
     await assert.rejects(submitParsedBid({ reason }), UnknownOutcomeError);
   }
   await assert.rejects(submitParsedBid({ reason: RefusalReason.ID_CONFLICT }), { name: "RefusalError" });
