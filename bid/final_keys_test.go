@@ -2,10 +2,8 @@ package bid
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 
-	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/stretchr/testify/require"
 )
 
@@ -32,19 +30,4 @@ func TestFinalKeysDecryptExactlyTheValidBids(t *testing.T) {
 	require.NoError(t, err)
 	_, err = wrongOpener.DeriveFinalKeys(bids[:1])
 	require.ErrorContains(t, err, "is not the key of round 7")
-}
-
-func TestAWrongPairingIsCorrected(t *testing.T) {
-	f := newFixture(t)
-	var encoded [][48]byte
-	for range 3 {
-		encoded = append(encoded, f.sealer.Encapsulate(f.trader).point)
-	}
-	points, _ := decodeChecked(encoded)
-	expected := make([]bls12381.GT, len(points))
-	f.opener.fixed.Pair(points, expected)
-	values := slices.Clone(expected)
-	values[1].Square(&values[1])
-	correctPairings(f.opener.fixed, points, values)
-	require.Equal(t, expected, values)
 }

@@ -37,8 +37,13 @@ func newRandomKey() (key Key) {
 	return key
 }
 
-// deriveKey binds the trader, so a copied encapsulation gives another trader another key.
-func (t *Target) deriveKey(pairingValue *bls12381.GT, trader network.Identity, point network.G1) Key {
+// DeriveKey returns the key that follows from pairingValue, which is e(point, round key).
+// It binds the trader, so a copied encapsulation gives another trader another key.
+func (t *Target) DeriveKey(pairingValue *bls12381.GT, trader network.Identity, point network.G1) Key {
+	if pairingValue.IsOne() {
+		// Only an invalid point has this value. A trader could encrypt under any predictable key.
+		return newRandomKey()
+	}
 	secret := pairingValue.Bytes()
 	info := digest.New("tuvalo/bid-key/v1").AddFixed(t.NetworkID[:]).AddFixed(t.EpochHash[:]).AddUint64(uint64(t.Round)).
 		AddFixed(trader[:]).AddFixed(point[:]).Sum()

@@ -67,6 +67,9 @@ func NewOpener(target Target, roundKey network.G2) (*Opener, error) {
 // VerifyRoundKey checks the round key against the target's public key.
 func (o *Opener) VerifyRoundKey() error { return o.verifyRoundKey() }
 
+// GetPairing returns the pairing with the round key, for this module's other packages.
+func (o *Opener) GetPairing() *pairing.Fixed { return o.fixed }
+
 // KeyRequest is all that the key of a bid depends on.
 type KeyRequest struct {
 	Trader network.Identity
@@ -104,7 +107,7 @@ func (o *Opener) DeriveKeys(requests []KeyRequest) []Key {
 		for j := range group {
 			start, compressed := starts[first+j], group[j].Bytes()
 			for position := start; position == start || isRepeated(position); position++ {
-				keys[order[position]] = o.target.deriveKey(&values[j], requests[order[position]].Trader, compressed)
+				keys[order[position]] = o.target.DeriveKey(&values[j], requests[order[position]].Trader, compressed)
 			}
 		}
 	}
@@ -167,7 +170,7 @@ func (o *Opener) OpenOne(sealed *Sealed) (Result, error) {
 	}
 	if point, err := curve.ParseG1(sealed.Point); err == nil {
 		value := o.fixed.PairReference(&point)
-		if payload, err := sealed.Decrypt(o.target.deriveKey(&value, sealed.Trader, sealed.Point)); err == nil {
+		if payload, err := sealed.Decrypt(o.target.DeriveKey(&value, sealed.Trader, sealed.Point)); err == nil {
 			return Result{Payload: payload}, nil
 		}
 	}

@@ -79,7 +79,7 @@ func (s *Sealer) Encapsulate(trader ed25519.PrivateKey) *Encapsulation {
 
 func (s *Sealer) encapsulate(trader ed25519.PrivateKey, scalar *fr.Element) *Encapsulation {
 	point, pairingValue := curve.MultiplyGenerator(scalar), s.powers.Raise(scalar)
-	key := s.target.deriveKey(&pairingValue, network.GetIdentity(trader), point.Bytes())
+	key := s.target.DeriveKey(&pairingValue, network.GetIdentity(trader), point.Bytes())
 	return &Encapsulation{target: &s.target, marketID: s.marketID, trader: trader, point: point.Bytes(), cipher: key.newCipher()}
 }
 

@@ -25,7 +25,7 @@ func TestVectors(t *testing.T) {
 			t.Errorf("vector %d does not open", i)
 		}
 		value := f.sealer.powers.Raise(&scalar)
-		key := f.target.deriveKey(&value, sealed.Trader, sealed.Point)
+		key := f.target.DeriveKey(&value, sealed.Trader, sealed.Point)
 		valid = append(valid, map[string]any{
 			"payload": hex.EncodeToString(payload), "bid_id": id, "scalar": hex.EncodeToString(scalar.Marshal()), "nonce": hex.EncodeToString(nonce),
 			"point": sealed.Point, "pairing_value": hex.EncodeToString(value.Marshal()), "key": hex.EncodeToString(key[:]),

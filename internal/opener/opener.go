@@ -1,7 +1,7 @@
 // Package opener is the stateless server that adds cores to the opening of rounds.
 //
-// The exchange's client sends it the traders and points of some bids before the trigger,
-// then the round key, and gets 32 bytes of key per bid. An opener sees no ciphertext and
+// The exchange's client sends it the points of some bids before the trigger, then the round
+// key, and gets a pairing value per bid, which it verifies. An opener sees no ciphertext and
 // holds no credential of the network. It serves only a client that proves, in the TLS
 // handshake, that it holds the exchange's key.
 package opener

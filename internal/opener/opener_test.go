@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
@@ -86,6 +88,28 @@ func TestARequestGetsTheRoundKeyFromAnotherCall(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, early.Wait())
 	require.NoError(t, decryptBid(), "a request that the key has overtaken")
+}
+
+func TestPairingValuesGiveTheBidKeys(t *testing.T) {
+	f := startOpener(t)
+	service := f.connect(t, createCertificate(t, f.ExchangeKey))
+	request := &tuvalov1.ComputePairingValuesRequest{Round: f.request.Round, Points: append(make([]byte, keypool.PointSize), f.sealed.Point[:]...)}
+	response, err := service.ComputePairingValues(t.Context(), connect.NewRequest(request))
+	require.NoError(t, err)
+	require.Len(t, response.Msg.GetValues(), 2*keypool.ValueSize)
+	require.Equal(t, make([]byte, keypool.ValueSize), response.Msg.GetValues()[:keypool.ValueSize], "value of an invalid point")
+	values := make([]bls12381.GT, 2)
+	pairing.DecompressValues(values, response.Msg.GetValues())
+	target := bid.NewTarget(f.Chain.ID, f.GetEntry(2).Epoch, 2)
+	_, err = f.sealed.Decrypt(target.DeriveKey(&values[1], f.sealed.Trader, f.sealed.Point))
+	require.NoError(t, err)
+
+	for _, size := range []int{keypool.PointSize - 1, (keypool.MaxRequestKeys + 1) * keypool.PointSize} {
+		request.Points = make([]byte, size)
+		_, err = service.ComputePairingValues(t.Context(), connect.NewRequest(request))
+		require.ErrorContains(t, err, "expected at most 4096 times 48")
+		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+	}
 }
 
 func TestOnlyTheExchangeIsServed(t *testing.T) {

@@ -52,23 +52,49 @@ func newService(genesis *network.Genesis, pool *keypool.Pool, registry prometheu
 
 func (s *service) DeriveBidKeys(ctx context.Context, request *connect.Request[tuvalov1.DeriveBidKeysRequest],
 ) (*connect.Response[tuvalov1.DeriveBidKeysResponse], error) {
-	requestedAt, encapsulations := time.Now(), request.Msg.GetEncapsulations()
-	keyCount := len(encapsulations) / keypool.EncapsulationSize
-	if len(encapsulations)%keypool.EncapsulationSize != 0 || keyCount > keypool.MaxRequestKeys {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("encapsulations has %d bytes, expected at most %d times %d",
-			len(encapsulations), keypool.MaxRequestKeys, keypool.EncapsulationSize))
+	keys, err := s.serveRequest(ctx, request.Msg, "encapsulations", request.Msg.GetEncapsulations(), keypool.EncapsulationSize, s.pool.DeriveKeys)
+	if err != nil {
+		return nil, err
 	}
-	entry, err := s.addRound(getCaller(ctx), request.Msg.GetRound())
+	return connect.NewResponse(&tuvalov1.DeriveBidKeysResponse{Keys: keys}), nil
+}
+
+func (s *service) ComputePairingValues(ctx context.Context, request *connect.Request[tuvalov1.ComputePairingValuesRequest],
+) (*connect.Response[tuvalov1.ComputePairingValuesResponse], error) {
+	values, err := s.serveRequest(ctx, request.Msg, "points", request.Msg.GetPoints(), keypool.PointSize, s.pool.ComputeValues)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&tuvalov1.ComputePairingValuesResponse{Values: values}), nil
+}
+
+// pairingRequest has the fields that the requests for keys and for values share.
+type pairingRequest interface {
+	GetRound() *tuvalov1.OpenerRound
+	GetIsLive() bool
+	GetSequence() uint32
+}
+
+// serveRequest returns the result of compute for records, the field fieldName of request, which has recordSize bytes for each bid.
+func (s *service) serveRequest(ctx context.Context, request pairingRequest, fieldName string, records []byte, recordSize int,
+	compute func(context.Context, keypool.Priority, []byte, keypool.OpenerWaiter) ([]byte, error),
+) ([]byte, error) {
+	requestedAt, keyCount := time.Now(), len(records)/recordSize
+	if len(records)%recordSize != 0 || keyCount > keypool.MaxRequestKeys {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s has %d bytes, expected at most %d times %d",
+			fieldName, len(records), keypool.MaxRequestKeys, recordSize))
+	}
+	entry, err := s.addRound(getCaller(ctx), request.GetRound())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	priority := keypool.NewPriority(entry.target.Round, request.Msg.GetIsLive(), keyCount, requestedAt).WithSequence(request.Msg.GetSequence())
-	keys, err := s.pool.DeriveKeys(ctx, priority, encapsulations, entry.key.WaitOpener)
+	priority := keypool.NewPriority(entry.target.Round, request.GetIsLive(), keyCount, requestedAt).WithSequence(request.GetSequence())
+	results, err := compute(ctx, priority, records, entry.key.WaitOpener)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	s.keyCount.Add(float64(keyCount))
-	return connect.NewResponse(&tuvalov1.DeriveBidKeysResponse{Keys: keys}), nil
+	return results, nil
 }
 
 func (s *service) SetRoundKey(ctx context.Context, request *connect.Request[tuvalov1.SetRoundKeyRequest],

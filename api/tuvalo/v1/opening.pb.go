@@ -79,10 +79,12 @@ type WatchOpeningResponse struct {
 	RoundKey []byte        `protobuf:"bytes,4,opt,name=round_key,json=roundKey,proto3" json:"round_key,omitempty"`
 	Summary  *RoundSummary `protobuf:"bytes,5,opt,name=summary,proto3" json:"summary,omitempty"`
 	// Those of the summary, sent ahead of it once the gateway has the bid set, the round key and an anchor.
-	Root          *BidRoot `protobuf:"bytes,95,opt,name=root,proto3" json:"root,omitempty"`
-	Anchor        *Anchor  `protobuf:"bytes,96,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Root   *BidRoot `protobuf:"bytes,95,opt,name=root,proto3" json:"root,omitempty"`
+	Anchor *Anchor  `protobuf:"bytes,96,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// Set in every message of a gateway that has GetPairingValues.
+	ServesPairingValues bool `protobuf:"varint,97,opt,name=serves_pairing_values,json=servesPairingValues,proto3" json:"serves_pairing_values,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WatchOpeningResponse) Reset() {
@@ -162,6 +164,13 @@ func (x *WatchOpeningResponse) GetAnchor() *Anchor {
 		return x.Anchor
 	}
 	return nil
+}
+
+func (x *WatchOpeningResponse) GetServesPairingValues() bool {
+	if x != nil {
+		return x.ServesPairingValues
+	}
+	return false
 }
 
 type GetSealedBidsRequest struct {
@@ -280,6 +289,113 @@ func (x *GetSealedBidsResponse) GetSizes() []uint32 {
 	return nil
 }
 
+type GetPairingValuesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// At most 4,096 indexes in the round's log order, strictly ascending.
+	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// As in GetBidKeysRequest.
+	Sequence      uint32 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPairingValuesRequest) Reset() {
+	*x = GetPairingValuesRequest{}
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPairingValuesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPairingValuesRequest) ProtoMessage() {}
+
+func (x *GetPairingValuesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPairingValuesRequest.ProtoReflect.Descriptor instead.
+func (*GetPairingValuesRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetPairingValuesRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *GetPairingValuesRequest) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *GetPairingValuesRequest) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type GetPairingValuesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each index, e(U, round key) as 192 bytes of torus coordinates.
+	Values        []byte `protobuf:"bytes,1,opt,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPairingValuesResponse) Reset() {
+	*x = GetPairingValuesResponse{}
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPairingValuesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPairingValuesResponse) ProtoMessage() {}
+
+func (x *GetPairingValuesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPairingValuesResponse.ProtoReflect.Descriptor instead.
+func (*GetPairingValuesResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetPairingValuesResponse) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // What a bid key depends on besides its encapsulation.
 type OpenerRound struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -294,7 +410,7 @@ type OpenerRound struct {
 
 func (x *OpenerRound) Reset() {
 	*x = OpenerRound{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +422,7 @@ func (x *OpenerRound) String() string {
 func (*OpenerRound) ProtoMessage() {}
 
 func (x *OpenerRound) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +435,7 @@ func (x *OpenerRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenerRound.ProtoReflect.Descriptor instead.
 func (*OpenerRound) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenerRound) GetNetworkId() []byte {
@@ -365,7 +481,7 @@ type DeriveBidKeysRequest struct {
 
 func (x *DeriveBidKeysRequest) Reset() {
 	*x = DeriveBidKeysRequest{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +493,7 @@ func (x *DeriveBidKeysRequest) String() string {
 func (*DeriveBidKeysRequest) ProtoMessage() {}
 
 func (x *DeriveBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +506,7 @@ func (x *DeriveBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeriveBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*DeriveBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeriveBidKeysRequest) GetRound() *OpenerRound {
@@ -431,7 +547,7 @@ type DeriveBidKeysResponse struct {
 
 func (x *DeriveBidKeysResponse) Reset() {
 	*x = DeriveBidKeysResponse{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +559,7 @@ func (x *DeriveBidKeysResponse) String() string {
 func (*DeriveBidKeysResponse) ProtoMessage() {}
 
 func (x *DeriveBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,12 +572,127 @@ func (x *DeriveBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeriveBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*DeriveBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeriveBidKeysResponse) GetKeys() []byte {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+type ComputePairingValuesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round *OpenerRound           `protobuf:"bytes,1,opt,name=round,proto3" json:"round,omitempty"`
+	// At most 4,096 compressed points U of 48 bytes.
+	Points []byte `protobuf:"bytes,2,opt,name=points,proto3" json:"points,omitempty"`
+	// Both as in DeriveBidKeysRequest.
+	IsLive        bool   `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	Sequence      uint32 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComputePairingValuesRequest) Reset() {
+	*x = ComputePairingValuesRequest{}
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComputePairingValuesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComputePairingValuesRequest) ProtoMessage() {}
+
+func (x *ComputePairingValuesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComputePairingValuesRequest.ProtoReflect.Descriptor instead.
+func (*ComputePairingValuesRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ComputePairingValuesRequest) GetRound() *OpenerRound {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+func (x *ComputePairingValuesRequest) GetPoints() []byte {
+	if x != nil {
+		return x.Points
+	}
+	return nil
+}
+
+func (x *ComputePairingValuesRequest) GetIsLive() bool {
+	if x != nil {
+		return x.IsLive
+	}
+	return false
+}
+
+func (x *ComputePairingValuesRequest) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type ComputePairingValuesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each point, e(U, round key) as 192 bytes of torus coordinates, or zeros if the point is invalid.
+	Values        []byte `protobuf:"bytes,1,opt,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComputePairingValuesResponse) Reset() {
+	*x = ComputePairingValuesResponse{}
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComputePairingValuesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComputePairingValuesResponse) ProtoMessage() {}
+
+func (x *ComputePairingValuesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComputePairingValuesResponse.ProtoReflect.Descriptor instead.
+func (*ComputePairingValuesResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ComputePairingValuesResponse) GetValues() []byte {
+	if x != nil {
+		return x.Values
 	}
 	return nil
 }
@@ -475,7 +706,7 @@ type SetRoundKeyRequest struct {
 
 func (x *SetRoundKeyRequest) Reset() {
 	*x = SetRoundKeyRequest{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +718,7 @@ func (x *SetRoundKeyRequest) String() string {
 func (*SetRoundKeyRequest) ProtoMessage() {}
 
 func (x *SetRoundKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +731,7 @@ func (x *SetRoundKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoundKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetRoundKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetRoundKeyRequest) GetRound() *OpenerRound {
@@ -518,7 +749,7 @@ type SetRoundKeyResponse struct {
 
 func (x *SetRoundKeyResponse) Reset() {
 	*x = SetRoundKeyResponse{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +761,7 @@ func (x *SetRoundKeyResponse) String() string {
 func (*SetRoundKeyResponse) ProtoMessage() {}
 
 func (x *SetRoundKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +774,7 @@ func (x *SetRoundKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoundKeyResponse.ProtoReflect.Descriptor instead.
 func (*SetRoundKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{12}
 }
 
 type SupplyReleasesRequest struct {
@@ -556,7 +787,7 @@ type SupplyReleasesRequest struct {
 
 func (x *SupplyReleasesRequest) Reset() {
 	*x = SupplyReleasesRequest{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +799,7 @@ func (x *SupplyReleasesRequest) String() string {
 func (*SupplyReleasesRequest) ProtoMessage() {}
 
 func (x *SupplyReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +812,7 @@ func (x *SupplyReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplyReleasesRequest.ProtoReflect.Descriptor instead.
 func (*SupplyReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SupplyReleasesRequest) GetReleases() []*Release {
@@ -601,7 +832,7 @@ type SupplyReleasesResponse struct {
 
 func (x *SupplyReleasesResponse) Reset() {
 	*x = SupplyReleasesResponse{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +844,7 @@ func (x *SupplyReleasesResponse) String() string {
 func (*SupplyReleasesResponse) ProtoMessage() {}
 
 func (x *SupplyReleasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +857,7 @@ func (x *SupplyReleasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplyReleasesResponse.ProtoReflect.Descriptor instead.
 func (*SupplyReleasesResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SupplyReleasesResponse) GetFirstMissingRound() uint64 {
@@ -642,7 +873,7 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\n" +
 	"\x17tuvalo/v1/opening.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/gateway.proto\x1a\x17tuvalo/v1/network.proto\"+\n" +
 	"\x13WatchOpeningRequest\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\"\xa7\x02\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\"\xdb\x02\n" +
 	"\x14WatchOpeningResponse\x12\x1b\n" +
 	"\tbid_count\x18\x01 \x01(\x04R\bbidCount\x12\x1d\n" +
 	"\n" +
@@ -651,7 +882,8 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\tround_key\x18\x04 \x01(\fR\broundKey\x121\n" +
 	"\asummary\x18\x05 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\x12&\n" +
 	"\x04root\x18_ \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12)\n" +
-	"\x06anchor\x18` \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"c\n" +
+	"\x06anchor\x18` \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x122\n" +
+	"\x15serves_pairing_values\x18a \x01(\bR\x13servesPairingValues\"c\n" +
 	"\x14GetSealedBidsRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -660,7 +892,13 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\x15GetSealedBidsResponse\x12\x1f\n" +
 	"\vsealed_bids\x18\x01 \x01(\fR\n" +
 	"sealedBids\x12\x14\n" +
-	"\x05sizes\x18\x02 \x03(\rR\x05sizes\"~\n" +
+	"\x05sizes\x18\x02 \x03(\rR\x05sizes\"e\n" +
+	"\x17GetPairingValuesRequest\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\rR\bsequence\"2\n" +
+	"\x18GetPairingValuesResponse\x12\x16\n" +
+	"\x06values\x18\x01 \x01(\fR\x06values\"~\n" +
 	"\vOpenerRound\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x14\n" +
@@ -674,20 +912,29 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\ais_live\x18\x03 \x01(\bR\x06isLive\x12\x1b\n" +
 	"\bsequence\x18\x87\x01 \x01(\rR\bsequence\"+\n" +
 	"\x15DeriveBidKeysResponse\x12\x12\n" +
-	"\x04keys\x18\x01 \x01(\fR\x04keys\"B\n" +
+	"\x04keys\x18\x01 \x01(\fR\x04keys\"\x98\x01\n" +
+	"\x1bComputePairingValuesRequest\x12,\n" +
+	"\x05round\x18\x01 \x01(\v2\x16.tuvalo.v1.OpenerRoundR\x05round\x12\x16\n" +
+	"\x06points\x18\x02 \x01(\fR\x06points\x12\x17\n" +
+	"\ais_live\x18\x03 \x01(\bR\x06isLive\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\rR\bsequence\"6\n" +
+	"\x1cComputePairingValuesResponse\x12\x16\n" +
+	"\x06values\x18\x01 \x01(\fR\x06values\"B\n" +
 	"\x12SetRoundKeyRequest\x12,\n" +
 	"\x05round\x18\x01 \x01(\v2\x16.tuvalo.v1.OpenerRoundR\x05round\"\x15\n" +
 	"\x13SetRoundKeyResponse\"G\n" +
 	"\x15SupplyReleasesRequest\x12.\n" +
 	"\breleases\x18\x01 \x03(\v2\x12.tuvalo.v1.ReleaseR\breleases\"H\n" +
 	"\x16SupplyReleasesResponse\x12.\n" +
-	"\x13first_missing_round\x18\x01 \x01(\x04R\x11firstMissingRound2\x8e\x02\n" +
+	"\x13first_missing_round\x18\x01 \x01(\x04R\x11firstMissingRound2\xeb\x02\n" +
 	"\x0eOpeningService\x12Q\n" +
 	"\fWatchOpening\x12\x1e.tuvalo.v1.WatchOpeningRequest\x1a\x1f.tuvalo.v1.WatchOpeningResponse0\x01\x12R\n" +
-	"\rGetSealedBids\x12\x1f.tuvalo.v1.GetSealedBidsRequest\x1a .tuvalo.v1.GetSealedBidsResponse\x12U\n" +
-	"\x0eSupplyReleases\x12 .tuvalo.v1.SupplyReleasesRequest\x1a!.tuvalo.v1.SupplyReleasesResponse2\xb1\x01\n" +
+	"\rGetSealedBids\x12\x1f.tuvalo.v1.GetSealedBidsRequest\x1a .tuvalo.v1.GetSealedBidsResponse\x12[\n" +
+	"\x10GetPairingValues\x12\".tuvalo.v1.GetPairingValuesRequest\x1a#.tuvalo.v1.GetPairingValuesResponse\x12U\n" +
+	"\x0eSupplyReleases\x12 .tuvalo.v1.SupplyReleasesRequest\x1a!.tuvalo.v1.SupplyReleasesResponse2\x9a\x02\n" +
 	"\rOpenerService\x12R\n" +
-	"\rDeriveBidKeys\x12\x1f.tuvalo.v1.DeriveBidKeysRequest\x1a .tuvalo.v1.DeriveBidKeysResponse\x12L\n" +
+	"\rDeriveBidKeys\x12\x1f.tuvalo.v1.DeriveBidKeysRequest\x1a .tuvalo.v1.DeriveBidKeysResponse\x12g\n" +
+	"\x14ComputePairingValues\x12&.tuvalo.v1.ComputePairingValuesRequest\x1a'.tuvalo.v1.ComputePairingValuesResponse\x12L\n" +
 	"\vSetRoundKey\x12\x1d.tuvalo.v1.SetRoundKeyRequest\x1a\x1e.tuvalo.v1.SetRoundKeyResponseB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
 
 var (
@@ -702,48 +949,57 @@ func file_tuvalo_v1_opening_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_opening_proto_rawDescData
 }
 
-var file_tuvalo_v1_opening_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tuvalo_v1_opening_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tuvalo_v1_opening_proto_goTypes = []any{
-	(*WatchOpeningRequest)(nil),    // 0: tuvalo.v1.WatchOpeningRequest
-	(*WatchOpeningResponse)(nil),   // 1: tuvalo.v1.WatchOpeningResponse
-	(*GetSealedBidsRequest)(nil),   // 2: tuvalo.v1.GetSealedBidsRequest
-	(*GetSealedBidsResponse)(nil),  // 3: tuvalo.v1.GetSealedBidsResponse
-	(*OpenerRound)(nil),            // 4: tuvalo.v1.OpenerRound
-	(*DeriveBidKeysRequest)(nil),   // 5: tuvalo.v1.DeriveBidKeysRequest
-	(*DeriveBidKeysResponse)(nil),  // 6: tuvalo.v1.DeriveBidKeysResponse
-	(*SetRoundKeyRequest)(nil),     // 7: tuvalo.v1.SetRoundKeyRequest
-	(*SetRoundKeyResponse)(nil),    // 8: tuvalo.v1.SetRoundKeyResponse
-	(*SupplyReleasesRequest)(nil),  // 9: tuvalo.v1.SupplyReleasesRequest
-	(*SupplyReleasesResponse)(nil), // 10: tuvalo.v1.SupplyReleasesResponse
-	(*SignedBidSet)(nil),           // 11: tuvalo.v1.SignedBidSet
-	(*RoundSummary)(nil),           // 12: tuvalo.v1.RoundSummary
-	(*BidRoot)(nil),                // 13: tuvalo.v1.BidRoot
-	(*Anchor)(nil),                 // 14: tuvalo.v1.Anchor
-	(*Release)(nil),                // 15: tuvalo.v1.Release
+	(*WatchOpeningRequest)(nil),          // 0: tuvalo.v1.WatchOpeningRequest
+	(*WatchOpeningResponse)(nil),         // 1: tuvalo.v1.WatchOpeningResponse
+	(*GetSealedBidsRequest)(nil),         // 2: tuvalo.v1.GetSealedBidsRequest
+	(*GetSealedBidsResponse)(nil),        // 3: tuvalo.v1.GetSealedBidsResponse
+	(*GetPairingValuesRequest)(nil),      // 4: tuvalo.v1.GetPairingValuesRequest
+	(*GetPairingValuesResponse)(nil),     // 5: tuvalo.v1.GetPairingValuesResponse
+	(*OpenerRound)(nil),                  // 6: tuvalo.v1.OpenerRound
+	(*DeriveBidKeysRequest)(nil),         // 7: tuvalo.v1.DeriveBidKeysRequest
+	(*DeriveBidKeysResponse)(nil),        // 8: tuvalo.v1.DeriveBidKeysResponse
+	(*ComputePairingValuesRequest)(nil),  // 9: tuvalo.v1.ComputePairingValuesRequest
+	(*ComputePairingValuesResponse)(nil), // 10: tuvalo.v1.ComputePairingValuesResponse
+	(*SetRoundKeyRequest)(nil),           // 11: tuvalo.v1.SetRoundKeyRequest
+	(*SetRoundKeyResponse)(nil),          // 12: tuvalo.v1.SetRoundKeyResponse
+	(*SupplyReleasesRequest)(nil),        // 13: tuvalo.v1.SupplyReleasesRequest
+	(*SupplyReleasesResponse)(nil),       // 14: tuvalo.v1.SupplyReleasesResponse
+	(*SignedBidSet)(nil),                 // 15: tuvalo.v1.SignedBidSet
+	(*RoundSummary)(nil),                 // 16: tuvalo.v1.RoundSummary
+	(*BidRoot)(nil),                      // 17: tuvalo.v1.BidRoot
+	(*Anchor)(nil),                       // 18: tuvalo.v1.Anchor
+	(*Release)(nil),                      // 19: tuvalo.v1.Release
 }
 var file_tuvalo_v1_opening_proto_depIdxs = []int32{
-	11, // 0: tuvalo.v1.WatchOpeningResponse.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	12, // 1: tuvalo.v1.WatchOpeningResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	13, // 2: tuvalo.v1.WatchOpeningResponse.root:type_name -> tuvalo.v1.BidRoot
-	14, // 3: tuvalo.v1.WatchOpeningResponse.anchor:type_name -> tuvalo.v1.Anchor
-	4,  // 4: tuvalo.v1.DeriveBidKeysRequest.round:type_name -> tuvalo.v1.OpenerRound
-	4,  // 5: tuvalo.v1.SetRoundKeyRequest.round:type_name -> tuvalo.v1.OpenerRound
-	15, // 6: tuvalo.v1.SupplyReleasesRequest.releases:type_name -> tuvalo.v1.Release
-	0,  // 7: tuvalo.v1.OpeningService.WatchOpening:input_type -> tuvalo.v1.WatchOpeningRequest
-	2,  // 8: tuvalo.v1.OpeningService.GetSealedBids:input_type -> tuvalo.v1.GetSealedBidsRequest
-	9,  // 9: tuvalo.v1.OpeningService.SupplyReleases:input_type -> tuvalo.v1.SupplyReleasesRequest
-	5,  // 10: tuvalo.v1.OpenerService.DeriveBidKeys:input_type -> tuvalo.v1.DeriveBidKeysRequest
-	7,  // 11: tuvalo.v1.OpenerService.SetRoundKey:input_type -> tuvalo.v1.SetRoundKeyRequest
-	1,  // 12: tuvalo.v1.OpeningService.WatchOpening:output_type -> tuvalo.v1.WatchOpeningResponse
-	3,  // 13: tuvalo.v1.OpeningService.GetSealedBids:output_type -> tuvalo.v1.GetSealedBidsResponse
-	10, // 14: tuvalo.v1.OpeningService.SupplyReleases:output_type -> tuvalo.v1.SupplyReleasesResponse
-	6,  // 15: tuvalo.v1.OpenerService.DeriveBidKeys:output_type -> tuvalo.v1.DeriveBidKeysResponse
-	8,  // 16: tuvalo.v1.OpenerService.SetRoundKey:output_type -> tuvalo.v1.SetRoundKeyResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 0: tuvalo.v1.WatchOpeningResponse.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	16, // 1: tuvalo.v1.WatchOpeningResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	17, // 2: tuvalo.v1.WatchOpeningResponse.root:type_name -> tuvalo.v1.BidRoot
+	18, // 3: tuvalo.v1.WatchOpeningResponse.anchor:type_name -> tuvalo.v1.Anchor
+	6,  // 4: tuvalo.v1.DeriveBidKeysRequest.round:type_name -> tuvalo.v1.OpenerRound
+	6,  // 5: tuvalo.v1.ComputePairingValuesRequest.round:type_name -> tuvalo.v1.OpenerRound
+	6,  // 6: tuvalo.v1.SetRoundKeyRequest.round:type_name -> tuvalo.v1.OpenerRound
+	19, // 7: tuvalo.v1.SupplyReleasesRequest.releases:type_name -> tuvalo.v1.Release
+	0,  // 8: tuvalo.v1.OpeningService.WatchOpening:input_type -> tuvalo.v1.WatchOpeningRequest
+	2,  // 9: tuvalo.v1.OpeningService.GetSealedBids:input_type -> tuvalo.v1.GetSealedBidsRequest
+	4,  // 10: tuvalo.v1.OpeningService.GetPairingValues:input_type -> tuvalo.v1.GetPairingValuesRequest
+	13, // 11: tuvalo.v1.OpeningService.SupplyReleases:input_type -> tuvalo.v1.SupplyReleasesRequest
+	7,  // 12: tuvalo.v1.OpenerService.DeriveBidKeys:input_type -> tuvalo.v1.DeriveBidKeysRequest
+	9,  // 13: tuvalo.v1.OpenerService.ComputePairingValues:input_type -> tuvalo.v1.ComputePairingValuesRequest
+	11, // 14: tuvalo.v1.OpenerService.SetRoundKey:input_type -> tuvalo.v1.SetRoundKeyRequest
+	1,  // 15: tuvalo.v1.OpeningService.WatchOpening:output_type -> tuvalo.v1.WatchOpeningResponse
+	3,  // 16: tuvalo.v1.OpeningService.GetSealedBids:output_type -> tuvalo.v1.GetSealedBidsResponse
+	5,  // 17: tuvalo.v1.OpeningService.GetPairingValues:output_type -> tuvalo.v1.GetPairingValuesResponse
+	14, // 18: tuvalo.v1.OpeningService.SupplyReleases:output_type -> tuvalo.v1.SupplyReleasesResponse
+	8,  // 19: tuvalo.v1.OpenerService.DeriveBidKeys:output_type -> tuvalo.v1.DeriveBidKeysResponse
+	10, // 20: tuvalo.v1.OpenerService.ComputePairingValues:output_type -> tuvalo.v1.ComputePairingValuesResponse
+	12, // 21: tuvalo.v1.OpenerService.SetRoundKey:output_type -> tuvalo.v1.SetRoundKeyResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_opening_proto_init() }
@@ -759,7 +1015,7 @@ func file_tuvalo_v1_opening_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_opening_proto_rawDesc), len(file_tuvalo_v1_opening_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -9,8 +9,10 @@ import (
 
 const (
 	traderSize = len(network.Identity{})
-	// EncapsulationSize is the size of a trader followed by a compressed point U.
-	EncapsulationSize = traderSize + len(network.G1{})
+	// PointSize is the size of a compressed point U.
+	PointSize = len(network.G1{})
+	// EncapsulationSize is the size of a trader followed by such a point.
+	EncapsulationSize = traderSize + PointSize
 	// KeySize is the size of a bid key.
 	KeySize = len(bid.Key{})
 	// MaxRequestKeys bounds the keys of one request to a gateway or an opener.
@@ -18,7 +20,12 @@ const (
 
 	// maxTaskSize pairings take about 2 ms, which is how long a live round may wait for a thread.
 	maxTaskSize = 2 * bid.BatchSize
+	// maxStagedKeys take about 256 MiB while their requests wait for a round key.
+	maxStagedKeys = 1 << 19
 )
+
+// OpenerWaiter waits for a round key and returns its opener.
+type OpenerWaiter = func(context.Context) (*bid.Opener, error)
 
 // AppendEncapsulation appends all that a worker needs of a bid.
 func AppendEncapsulation(data []byte, trader network.Identity, point network.G1) []byte {
@@ -26,8 +33,20 @@ func AppendEncapsulation(data []byte, trader network.Identity, point network.G1)
 }
 
 // GetTaskSize returns how many of a request's keyCount keys one task computes, so that all threads get some.
-func (p *Pool) GetTaskSize(keyCount int) int {
-	return min(max(keyCount/p.threadCount/bid.BatchSize, 1)*bid.BatchSize, maxTaskSize)
+func (p *Pool) GetTaskSize(keyCount int) int { return p.divideAmongThreads(keyCount, maxTaskSize) }
+
+func (p *Pool) divideAmongThreads(keyCount, maxSize int) int {
+	return min(max(keyCount/p.threadCount/bid.BatchSize, 1)*bid.BatchSize, maxSize)
+}
+
+// ReserveStaging lets a request for keyCount keys decode and allocate ahead of the round key. Beyond
+// maxStagedKeys it waits for that key instead. The caller calls release at the end of the request.
+func (p *Pool) ReserveStaging(ctx context.Context, keyCount int, waitOpener OpenerWaiter) (release func(), err error) {
+	if p.stagedKeys.TryAcquire(int64(keyCount)) {
+		return func() { p.stagedKeys.Release(int64(keyCount)) }, nil
+	}
+	_, err = waitOpener(ctx)
+	return func() {}, err
 }
 
 // RunRanges calls process for consecutive ranges of at most rangeSize indexes below count, as one job.
@@ -39,14 +58,15 @@ func (p *Pool) RunRanges(ctx context.Context, priority Priority, count, rangeSiz
 
 // DeriveKeys returns the concatenated keys of concatenated encapsulations. It decodes
 // the points before it calls waitOpener, which leaves only the pairings for after the trigger.
-func (p *Pool) DeriveKeys(ctx context.Context, priority Priority, encapsulations []byte,
-	waitOpener func(context.Context) (*bid.Opener, error),
-) ([]byte, error) {
+func (p *Pool) DeriveKeys(ctx context.Context, priority Priority, encapsulations []byte, waitOpener OpenerWaiter) ([]byte, error) {
+	release, err := p.ReserveStaging(ctx, len(encapsulations)/EncapsulationSize, waitOpener)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	requests := make([]bid.KeyRequest, len(encapsulations)/EncapsulationSize)
 	taskSize := p.GetTaskSize(len(requests))
-	// Decoding for a future round must not go before the pairings of the current one.
-	decodingPriority := Priority{level: min(priority.level, levelShort), requestedAt: priority.requestedAt}
-	err := p.RunRanges(ctx, decodingPriority, len(requests), taskSize, func(first, end int) {
+	err = p.RunRanges(ctx, priority.forDecoding(), len(requests), taskSize, func(first, end int) {
 		decodeRequests(requests[first:end], encapsulations[first*EncapsulationSize:])
 	})
 	if err != nil {
@@ -58,14 +78,20 @@ func (p *Pool) DeriveKeys(ctx context.Context, priority Priority, encapsulations
 	}
 	keys := make([]byte, len(requests)*KeySize)
 	err = p.RunRanges(ctx, priority, len(requests), taskSize, func(first, end int) {
-		for offset, key := range opener.DeriveKeys(requests[first:end]) {
-			copy(keys[(first+offset)*KeySize:], key[:])
-		}
+		AppendKeys(keys[:first*KeySize], opener, requests[first:end])
 	})
 	if err != nil {
 		return nil, err
 	}
 	return keys, nil
+}
+
+// AppendKeys appends the key of each request to keys, on the calling goroutine.
+func AppendKeys(keys []byte, opener *bid.Opener, requests []bid.KeyRequest) []byte {
+	for _, key := range opener.DeriveKeys(requests) {
+		keys = append(keys, key[:]...)
+	}
+	return keys
 }
 
 func decodeRequests(requests []bid.KeyRequest, encapsulations []byte) {

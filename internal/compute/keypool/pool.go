@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/priority"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -56,6 +58,11 @@ func (p Priority) WithSequence(sequence uint32) Priority {
 	return p
 }
 
+// forDecoding keeps the decoding for a future round behind the pairings of the current one.
+func (p Priority) forDecoding() Priority {
+	return Priority{level: min(p.level, levelShort), requestedAt: p.requestedAt}
+}
+
 func (p Priority) compare(other Priority) int {
 	return cmp.Or(cmp.Compare(other.level, p.level), cmp.Compare(p.sequence, other.sequence), p.requestedAt.Compare(other.requestedAt))
 }
@@ -63,6 +70,7 @@ func (p Priority) compare(other Priority) int {
 // Pool is safe for concurrent use.
 type Pool struct {
 	threadCount int
+	stagedKeys  *semaphore.Weighted
 
 	mutex     sync.Mutex
 	jobQueued sync.Cond
@@ -91,6 +99,7 @@ func New(threadCount int) *Pool {
 // busy. readCPUTime returns the cumulative CPU time of the process.
 func NewThrottled(coreCount int, readCPUTime func() time.Duration) *Pool {
 	p := &Pool{threadCount: coreCount, throttle: throttle{coreCount: coreCount, readCPUTime: readCPUTime}}
+	p.stagedKeys = semaphore.NewWeighted(maxStagedKeys)
 	p.jobQueued.L = &p.mutex
 	return p
 }

@@ -3,10 +3,13 @@ package curve
 import (
 	"crypto/subtle"
 	"math/big"
+	"slices"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
 )
 
 // Many multiples of one point share a table. A scalar is written in base 32 with odd
@@ -18,8 +21,11 @@ const (
 	windowSize  = 1 << (windowBits - 1)
 )
 
-// windowTable holds (2·index + 1)·32^window·base for one window.
-type windowTable [windowSize]bls12381.G1Affine
+// oddMultiples holds 2·index + 1 times one point. Its length is a power of two.
+type oddMultiples []bls12381.G1Affine
+
+// entryReader returns table[index].
+type entryReader func(table oddMultiples, index uint8) bls12381.G1Affine
 
 // windowOffset is the scalar whose digits are all 31.
 var windowOffset = func() (offset fr.Element) {
@@ -30,25 +36,35 @@ var windowOffset = func() (offset fr.Element) {
 
 // MultiplyByPublicScalars returns scalar·base for each scalar. base must be in the subgroup and not the identity.
 func MultiplyByPublicScalars(base *bls12381.G1Affine, scalars []fr.Element) []bls12381.G1Affine {
-	return multiplyByScalars(base, scalars, func(entry *bls12381.G1Affine, table *windowTable, index uint8) {
-		*entry = table[index]
-	})
+	return multiplyByScalars(base, scalars, func(table oddMultiples, index uint8) bls12381.G1Affine { return table[index] })
 }
 
 // MultiplyBySecretScalars is MultiplyByPublicScalars for single-use secrets: each lookup reads its whole table.
 func MultiplyBySecretScalars(base *bls12381.G1Affine, scalars []fr.Element) []bls12381.G1Affine {
-	return multiplyByScalars(base, scalars, func(entry *bls12381.G1Affine, table *windowTable, index uint8) {
-		for i := range table {
-			match := subtle.ConstantTimeByteEq(uint8(i), index)
-			entry.X.Select(match, &entry.X, &table[i].X)
-			entry.Y.Select(match, &entry.Y, &table[i].Y)
-		}
-	})
+	return multiplyByScalars(base, scalars, selectEntry)
 }
 
-func multiplyByScalars(
-	base *bls12381.G1Affine, scalars []fr.Element, readEntry func(*bls12381.G1Affine, *windowTable, uint8),
-) []bls12381.G1Affine {
+// selectEntry is the entryReader for a secret index.
+func selectEntry(table oddMultiples, index uint8) (entry bls12381.G1Affine) {
+	for i := range table {
+		match := subtle.ConstantTimeByteEq(uint8(i), index)
+		entry.X.Select(match, &entry.X, &table[i].X)
+		entry.Y.Select(match, &entry.Y, &table[i].Y)
+	}
+	return entry
+}
+
+// readMultiple returns the point of table times 2·(value − len(table)) + 1, for a value below 2·len(table).
+func readMultiple(table oddMultiples, value uint8, readEntry entryReader) bls12381.G1Affine {
+	size := uint8(len(table))
+	isNegative := subtle.ConstantTimeByteEq(value&size, 0)
+	multiple := readEntry(table, (value^-uint8(isNegative))&(size-1))
+	var negated fp.Element
+	multiple.Y.Select(isNegative, &multiple.Y, negated.Neg(&multiple.Y))
+	return multiple
+}
+
+func multiplyByScalars(base *bls12381.G1Affine, scalars []fr.Element, readEntry entryReader) []bls12381.G1Affine {
 	// A window with the value v of (scalar + windowOffset) / 2 stands for the digit 2v − 31.
 	shifted := make([][fr.Limbs + 1]uint64, len(scalars))
 	for i := range scalars {
@@ -63,10 +79,7 @@ func multiplyByScalars(
 		limb, shift := window*windowBits/64, window*windowBits%64
 		for i := range terms {
 			value := uint8(shifted[i][limb]>>shift|shifted[i][limb+1]<<(64-shift)) % (1 << windowBits)
-			isNegative := value>>(windowBits-1) ^ 1
-			readEntry(&terms[i], &tables[window], (value^-isNegative)%windowSize)
-			var negated fp.Element
-			terms[i].Y.Select(int(isNegative), &terms[i].Y, negated.Neg(&terms[i].Y))
+			terms[i] = readMultiple(tables[window], value, readEntry)
 		}
 		if window == 0 {
 			copy(sums, terms)
@@ -77,7 +90,8 @@ func multiplyByScalars(
 	return sums
 }
 
-func computeWindowTables(base *bls12381.G1Affine) []windowTable {
+// computeWindowTables returns the odd multiples of 32^window·base for each window.
+func computeWindowTables(base *bls12381.G1Affine) []oddMultiples {
 	powers := make([]bls12381.G1Jac, windowCount)
 	powers[0].FromAffine(base)
 	for window := 1; window < windowCount; window++ {
@@ -86,15 +100,21 @@ func computeWindowTables(base *bls12381.G1Affine) []windowTable {
 			powers[window].DoubleAssign()
 		}
 	}
-	multiples := normalizePoints(powers)
-	doubles := append([]bls12381.G1Affine(nil), multiples...)
+	return computeOddMultiples(normalizePoints(powers), windowSize)
+}
+
+// computeOddMultiples returns a table of tableSize entries for each point.
+func computeOddMultiples(points []bls12381.G1Affine, tableSize int) []oddMultiples {
+	multiples, doubles := slices.Clone(points), slices.Clone(points)
 	addPointwise(doubles, multiples)
-	tables := make([]windowTable, windowCount)
-	for index := range windowSize {
-		for window := range tables {
-			tables[window][index] = multiples[window]
+	tables := slices.Collect(slices.Chunk(make(oddMultiples, len(points)*tableSize), tableSize))
+	for index := range tableSize {
+		if index > 0 {
+			addPointwise(multiples, doubles)
 		}
-		addPointwise(multiples, doubles)
+		for i := range tables {
+			tables[i][index] = multiples[i]
+		}
 	}
 	return tables
 }
@@ -115,10 +135,12 @@ func normalizePoints(points []bls12381.G1Jac) []bls12381.G1Affine {
 	return normalized
 }
 
-// addPointwise adds terms[i] to sums[i] with one field inversion. No operand may be the identity.
+// addPointwise adds terms[i] to sums[i] with one field inversion. No operand may be the identity, unless both are.
 // In multiplyByScalars only the last sum can be: the earlier ones are odd multiples below the group order.
 func addPointwise(sums, terms []bls12381.G1Affine) {
-	rises, runs := make([]fp.Element, len(sums)), make([]fp.Element, len(sums))
+	// Up to 64 additions need no allocation.
+	buffer := slices.Grow(make([]fp.Element, 0, 2*64), 2*len(sums))
+	rises, runs := buffer[:len(sums)], buffer[len(sums):2*len(sums)]
 	for i := range sums {
 		if sums[i] == terms[i] {
 			fp.MulBy3(rises[i].Square(&sums[i].X))
@@ -128,7 +150,7 @@ func addPointwise(sums, terms []bls12381.G1Affine) {
 			runs[i].Sub(&terms[i].X, &sums[i].X)
 		}
 	}
-	inverses := fp.BatchInvert(runs)
+	kernel.InvertAll(runs)
 	for i := range sums {
 		sum := &sums[i]
 		if runs[i].IsZero() {
@@ -136,7 +158,7 @@ func addPointwise(sums, terms []bls12381.G1Affine) {
 			continue
 		}
 		var slope, x, y fp.Element
-		slope.Mul(&rises[i], &inverses[i])
+		slope.Mul(&rises[i], &runs[i])
 		x.Square(&slope).Sub(&x, &sum.X).Sub(&x, &terms[i].X)
 		y.Sub(&sum.X, &x).Mul(&y, &slope).Sub(&y, &sum.Y)
 		sum.X, sum.Y = x, y

@@ -100,6 +100,8 @@ func Register(runtime *node.Runtime, config Config) {
 	public.Handle(requireToken(tuvalov1connect.NewExchangeServiceHandler(exchange, node.BulkHandlerOptions, strict, guard)))
 	public.Handle(requireToken(tuvalov1connect.NewCredentialServiceHandler(&credentialService{log, barrier}, node.HandlerOptions, strict, guard)))
 	public.Handle(requireToken(tuvalov1connect.NewOpeningServiceHandler(openings, node.HandlerOptions, guard)))
+	_, bulkOpenings := tuvalov1connect.NewOpeningServiceHandler(openings, node.BulkHandlerOptions, guard)
+	public.Handle(requireToken(tuvalov1connect.OpeningServiceGetPairingValuesProcedure, bulkOpenings))
 	public.Handle(tuvalov1connect.NewGenerationServiceHandler(grantService{authorizer}, node.HandlerOptions))
 	public.Handle(peerpbconnect.NewGrantServiceHandler(grantService{authorizer}, node.HandlerOptions))
 	livepage.Register(public, livepage.Config{

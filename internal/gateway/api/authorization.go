@@ -22,15 +22,16 @@ import (
 
 // procedureScopes lists the calls that can be delegated. Any other needs the root key.
 var procedureScopes = map[string]credential.Scope{
-	tuvalov1connect.ExchangeServiceOpenRoundProcedure:     credential.ScopeReadBids,
-	tuvalov1connect.ExchangeServiceStreamBidKeysProcedure: credential.ScopeReadBids,
-	tuvalov1connect.ExchangeServiceGetBidKeysProcedure:    credential.ScopeReadBids,
-	tuvalov1connect.OpeningServiceWatchOpeningProcedure:   credential.ScopeReadBids,
-	tuvalov1connect.OpeningServiceGetSealedBidsProcedure:  credential.ScopeReadBids,
-	tuvalov1connect.OpeningServiceSupplyReleasesProcedure: credential.ScopeReadBids,
-	tuvalov1connect.ExchangeServiceEnrollTradersProcedure: credential.ScopeManageTraders,
-	tuvalov1connect.ExchangeServiceRevokeTradersProcedure: credential.ScopeManageTraders,
-	tuvalov1connect.ExchangeServiceListTradersProcedure:   credential.ScopeManageTraders,
+	tuvalov1connect.ExchangeServiceOpenRoundProcedure:       credential.ScopeReadBids,
+	tuvalov1connect.ExchangeServiceStreamBidKeysProcedure:   credential.ScopeReadBids,
+	tuvalov1connect.ExchangeServiceGetBidKeysProcedure:      credential.ScopeReadBids,
+	tuvalov1connect.OpeningServiceWatchOpeningProcedure:     credential.ScopeReadBids,
+	tuvalov1connect.OpeningServiceGetSealedBidsProcedure:    credential.ScopeReadBids,
+	tuvalov1connect.OpeningServiceGetPairingValuesProcedure: credential.ScopeReadBids,
+	tuvalov1connect.OpeningServiceSupplyReleasesProcedure:   credential.ScopeReadBids,
+	tuvalov1connect.ExchangeServiceEnrollTradersProcedure:   credential.ScopeManageTraders,
+	tuvalov1connect.ExchangeServiceRevokeTradersProcedure:   credential.ScopeManageTraders,
+	tuvalov1connect.ExchangeServiceListTradersProcedure:     credential.ScopeManageTraders,
 }
 
 // caller is the source of one authenticated request.

@@ -10,6 +10,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
@@ -35,7 +36,7 @@ func (s *openingService) WatchOpening(ctx context.Context, request *connect.Requ
 ) error {
 	var sent opening.Status
 	sendStatus := func(status opening.Status) (err error) {
-		response := &tuvalov1.WatchOpeningResponse{BidCount: status.BidCount, ByteCount: status.ByteCount}
+		response := &tuvalov1.WatchOpeningResponse{BidCount: status.BidCount, ByteCount: status.ByteCount, ServesPairingValues: true}
 		if status.RoundKey != sent.RoundKey {
 			response.RoundKey = status.RoundKey[:]
 		}
@@ -92,6 +93,40 @@ func (s *openingService) GetSealedBids(ctx context.Context, request *connect.Req
 	}
 	sizes := convert.Map(bodies, func(body []byte) uint32 { return uint32(len(body)) })
 	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: sealedBids, Sizes: sizes}), nil
+}
+
+func (s *openingService) GetPairingValues(ctx context.Context, request *connect.Request[tuvalov1.GetPairingValuesRequest],
+) (*connect.Response[tuvalov1.GetPairingValuesResponse], error) {
+	if err := checkIndexes(request.Msg.GetIndexes()); err != nil {
+		return nil, err
+	}
+	node.ExpectLargeResponses(ctx)
+	var values []byte
+	err := s.rounds.serveRound(request.Msg.GetRound(), func(round network.Round) (err error) {
+		values, err = s.opener.ComputeValues(ctx, round, request.Msg.GetIndexes(), request.Msg.GetSequence())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	release, err := s.responses.chargeMessage(ctx, network.Round(request.Msg.GetRound()), len(values))
+	if err != nil {
+		return nil, err
+	}
+	getCaller(ctx).releaseResponse = release
+	return connect.NewResponse(&tuvalov1.GetPairingValuesResponse{Values: values}), nil
+}
+
+func checkIndexes(indexes []uint64) error {
+	if len(indexes) > keypool.MaxRequestKeys {
+		return newArgumentError("request has %d indexes, expected at most %d", len(indexes), keypool.MaxRequestKeys)
+	}
+	for i := 1; i < len(indexes); i++ {
+		if indexes[i] <= indexes[i-1] {
+			return newArgumentError("index %d follows %d, expected strictly ascending indexes", indexes[i], indexes[i-1])
+		}
+	}
+	return nil
 }
 
 func (s *openingService) SupplyReleases(ctx context.Context, request *connect.Request[tuvalov1.SupplyReleasesRequest],

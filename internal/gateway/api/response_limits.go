@@ -67,12 +67,21 @@ func (l responseLimits) getOwner(ctx context.Context, round network.Round) respo
 	return responseOwner{getCaller(ctx).ID, l.isLive(round)}
 }
 
-// sendBids is sendWithTimeout for a large message. It does not wait for room, because the message is already in memory.
-func sendBids[T any](ctx context.Context, limits responseLimits, round network.Round, stream *connect.ServerStream[T], message *T) error {
-	owner, size := limits.getOwner(ctx, round), int64(proto.Size(any(message).(proto.Message)))
-	if !limits.streamedBytes.TryAcquire(owner, size) {
-		return connect.NewError(connect.CodeResourceExhausted, errors.New("too many streams of this credential wait for their readers"))
+// chargeMessage counts an unread message of size bytes. It does not wait for room, because the message is already in memory.
+func (l responseLimits) chargeMessage(ctx context.Context, round network.Round, size int) (release func(), err error) {
+	owner := l.getOwner(ctx, round)
+	if !l.streamedBytes.TryAcquire(owner, int64(size)) {
+		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too many streams of this credential wait for their readers"))
 	}
-	defer limits.streamedBytes.Release(owner, size)
+	return func() { l.streamedBytes.Release(owner, int64(size)) }, nil
+}
+
+// sendBids is sendWithTimeout for a large message.
+func sendBids[T any](ctx context.Context, limits responseLimits, round network.Round, stream *connect.ServerStream[T], message *T) error {
+	release, err := limits.chargeMessage(ctx, round, proto.Size(any(message).(proto.Message)))
+	if err != nil {
+		return err
+	}
+	defer release()
 	return sendWithTimeout(ctx, stream, message)
 }

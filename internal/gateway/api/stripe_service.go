@@ -6,7 +6,6 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -72,13 +71,8 @@ func (s *stripeService) StreamBidKeys(ctx context.Context, request *connect.Requ
 
 func (s *stripeService) GetBidKeys(ctx context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest]) (*connect.Response[tuvalov1.GetBidKeysResponse], error) {
 	indexes := request.Msg.GetIndexes()
-	if len(indexes) > keypool.MaxRequestKeys {
-		return nil, newArgumentError("request has %d indexes, expected at most %d", len(indexes), keypool.MaxRequestKeys)
-	}
-	for i := 1; i < len(indexes); i++ {
-		if indexes[i] <= indexes[i-1] {
-			return nil, newArgumentError("index %d follows %d, expected strictly ascending indexes", indexes[i], indexes[i-1])
-		}
+	if err := checkIndexes(indexes); err != nil {
+		return nil, err
 	}
 	var keys []byte
 	err := s.rounds.serveRound(request.Msg.GetRound(), func(round network.Round) (err error) {

@@ -2,6 +2,7 @@ package opening
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,9 +13,22 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// maxSharedKeys bounds the bid keys that all rounds together remember, at about 350 bytes
-// each. Beyond it, a further encapsulation is paired once per request instead of once.
+// maxSharedKeys bounds the bid keys that all rounds together remember, at about 350 bytes each, or 500
+// as pairing values. Beyond it, a further encapsulation is paired once per request instead of once.
 const maxSharedKeys = 250_000
+
+// keyForm is a form in which a caller gets bid keys.
+type keyForm struct {
+	size       int
+	appendKeys func(keys []byte, opener *bid.Opener, requests []bid.KeyRequest) []byte
+}
+
+var (
+	// derivedForm is the AES key, which the caller has to trust.
+	derivedForm = keyForm{keypool.KeySize, keypool.AppendKeys}
+	// valueForm is the pairing value, which the caller can verify.
+	valueForm = keyForm{keypool.ValueSize, keypool.AppendValues}
+)
 
 // keyBatch is one task of the pool: the pairings of a few distinct encapsulations.
 type keyBatch struct {
@@ -22,7 +36,7 @@ type keyBatch struct {
 	requests  []bid.KeyRequest
 	isStarted bool
 	// keys may be read once done is closed.
-	keys []bid.Key
+	keys []byte
 	done chan struct{}
 }
 
@@ -37,8 +51,9 @@ type encapsulation struct {
 	point  network.G1
 }
 
-// roundKeys holds the bid keys of one round. Its requests share them, so each distinct (trader, U) is paired once.
+// roundKeys holds the bid keys of one round in one form. Its requests share them, so each distinct (trader, U) is paired once.
 type roundKeys struct {
+	form keyForm
 	// sharedCount counts the slots of all rounds.
 	sharedCount *atomic.Int64
 
@@ -82,7 +97,9 @@ func (j *keyJob) addBid(header *bidlog.Header) {
 	slot, found := shared.slots[id]
 	if !found {
 		if j.filling == nil || j.filling.isStarted || len(j.filling.requests) == j.batchSize {
-			j.filling = &keyBatch{requests: make([]bid.KeyRequest, 0, j.batchSize), done: make(chan struct{})}
+			j.filling = &keyBatch{
+				requests: make([]bid.KeyRequest, 0, j.batchSize), keys: make([]byte, 0, j.batchSize*shared.form.size), done: make(chan struct{}),
+			}
 		}
 		slot = keySlot{j.filling, len(j.filling.requests)}
 		j.filling.requests = append(j.filling.requests, bid.KeyRequest{Trader: header.Trader, Point: header.Point})
@@ -104,15 +121,15 @@ func (j *keyJob) addBid(header *bidlog.Header) {
 func (j *keyJob) start(ctx context.Context, priority keypool.Priority, opener *bid.Opener) {
 	j.service.pool.StartJob(ctx, priority, len(j.batches), func(index int) {
 		if batch := j.batches[index]; j.shared.claimBatch(batch) {
-			batch.keys, batch.requests = opener.DeriveKeys(batch.requests), nil
-			j.service.pairingCount.Add(uint64(len(batch.keys)))
+			j.service.pairingCount.Add(uint64(len(batch.requests)))
+			batch.keys, batch.requests = j.shared.form.appendKeys(batch.keys, opener, batch.requests), nil
 			close(batch.done)
 		}
 	})
 }
 
-// waitKeys returns the concatenated keys.
-func (j *keyJob) waitKeys(ctx context.Context) ([]byte, error) {
+// waitKeys appends the keys to keys.
+func (j *keyJob) waitKeys(ctx context.Context, keys []byte) ([]byte, error) {
 	// The last batch usually ends last, so going backwards sleeps once instead of once per batch.
 	for index := len(j.batches) - 1; index >= 0; index-- {
 		select {
@@ -121,33 +138,51 @@ func (j *keyJob) waitKeys(ctx context.Context) ([]byte, error) {
 			return nil, ctx.Err()
 		}
 	}
-	keys := make([]byte, 0, len(j.slots)*keypool.KeySize)
+	size := j.shared.form.size
+	keys = slices.Grow(keys, len(j.slots)*size)
 	for _, slot := range j.slots {
-		keys = append(keys, slot.batch.keys[slot.index][:]...)
+		keys = append(keys, slot.batch.keys[slot.index*size:][:size]...)
 	}
 	return keys, nil
 }
 
 // DeriveKeys waits for the key of round, and returns the concatenated keys of the bids at indexes, which must ascend.
 // sequence is that of keypool.Priority.
-func (s *Service) DeriveKeys(ctx context.Context, round network.Round, indexes []uint64, sequence uint32) (keys []byte, err error) {
+func (s *Service) DeriveKeys(ctx context.Context, round network.Round, indexes []uint64, sequence uint32) ([]byte, error) {
+	return s.serveKeys(ctx, round, indexes, sequence, func(state *roundState) *roundKeys { return &state.keys })
+}
+
+// ComputeValues is DeriveKeys, but returns pairing values.
+func (s *Service) ComputeValues(ctx context.Context, round network.Round, indexes []uint64, sequence uint32) ([]byte, error) {
+	return s.serveKeys(ctx, round, indexes, sequence, func(state *roundState) *roundKeys { return &state.values })
+}
+
+func (s *Service) serveKeys(ctx context.Context, round network.Round, indexes []uint64, sequence uint32,
+	getShared func(*roundState) *roundKeys,
+) (keys []byte, err error) {
 	priority := keypool.NewPriority(round, s.isLive(round), len(indexes), time.Now()).WithSequence(sequence)
 	err = s.useRound(ctx, round, func(ctx context.Context, state *roundState) error {
-		job := &keyJob{service: s, shared: &state.keys, batchSize: s.pool.GetTaskSize(len(indexes))}
+		job := &keyJob{service: s, shared: getShared(state), batchSize: s.pool.GetTaskSize(len(indexes))}
 		if len(indexes) > 0 {
 			if err := s.waitForBid(ctx, round, indexes[len(indexes)-1]); err != nil {
 				return err
 			}
 		}
+		release, err := s.pool.ReserveStaging(ctx, len(indexes), state.roundKey.WaitOpener)
+		if err != nil {
+			return err
+		}
+		defer release()
 		if err := s.readLog(ctx, round, func() error { return s.Log.ReadHeaders(round, indexes, job.addBid) }); err != nil {
 			return err
 		}
+		buffer := make([]byte, 0, len(indexes)*job.shared.form.size)
 		opener, err := state.roundKey.WaitOpener(ctx)
 		if err != nil {
 			return err
 		}
 		job.start(ctx, priority, opener)
-		keys, err = job.waitKeys(ctx)
+		keys, err = job.waitKeys(ctx, buffer)
 		return err
 	})
 	return keys, err

@@ -14,10 +14,12 @@ import (
 	"testing"
 	"time"
 
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
@@ -316,4 +318,24 @@ func TestKeysOfSingleBidsDecryptThem(t *testing.T) {
 		t.Errorf("index 40 of 40 bids: got %v, expected ErrNoSuchBid", err)
 	}
 	require.Equal(t, Stats{PairingCount: 4}, f.service.GetStats())
+}
+
+func TestRequestsShareTheirPairingValues(t *testing.T) {
+	f := newFixture(t)
+	submissions := f.submitBids(20, 2)
+	f.finishRound()
+	target := bid.NewTarget(f.Chain.ID, f.GetEntry(testRound).Epoch, testRound)
+	for _, indexes := range [][]uint64{{1, 2, 21}, {2, 3, 39}} {
+		encoded, err := f.service.ComputeValues(t.Context(), testRound, indexes, 0)
+		require.NoError(t, err)
+		require.Len(t, encoded, len(indexes)*pairing.ValueSize)
+		values := make([]bls12381.GT, len(indexes))
+		pairing.DecompressValues(values, encoded)
+		for position, index := range indexes {
+			sealed := submissions[index].Sealed
+			_, err := sealed.Decrypt(target.DeriveKey(&values[position], sealed.Trader, sealed.Point))
+			require.NoError(t, err, "bid %d", index)
+		}
+	}
+	require.Equal(t, uint64(4), f.service.GetStats().PairingCount)
 }

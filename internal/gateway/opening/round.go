@@ -54,8 +54,8 @@ func (s *Status) GetSummary() *Summary {
 
 // roundState is shared by all requests for one round, so that their number does not multiply the polling or the pairings.
 type roundState struct {
-	round network.Round
-	keys  roundKeys
+	round        network.Round
+	keys, values roundKeys
 	// roundKey follows that of status, once its lines have been computed.
 	roundKey *keypool.KeyFuture
 	// failed ends with the error that stopped the round's follower.
@@ -113,7 +113,10 @@ func (s *Service) acquireRound(round network.Round) *roundState {
 	defer s.mutex.Unlock()
 	state := s.rounds[round]
 	if state == nil || s.checkRound(state) != nil {
-		state = &roundState{round: round, roundKey: keypool.NewKeyFuture(), keys: roundKeys{sharedCount: &s.sharedKeyCount}}
+		state = &roundState{
+			round: round, roundKey: keypool.NewKeyFuture(),
+			keys: roundKeys{form: derivedForm, sharedCount: &s.sharedKeyCount}, values: roundKeys{form: valueForm, sharedCount: &s.sharedKeyCount},
+		}
 		state.loadCount = s.Log.GetLoadCount()
 		state.failed, state.fail = context.WithCancelCause(context.Background())
 		s.removeRound(round)
@@ -149,6 +152,7 @@ func (s *Service) removeRound(round network.Round) {
 			state.stopFollowing()
 		}
 		state.keys.stopSharing()
+		state.values.stopSharing()
 		delete(s.rounds, round)
 	}
 }

@@ -154,6 +154,6 @@ func (k *keyStream) readChunk(ctx context.Context, endIndex uint64) (indexes []u
 	}
 	oldest := k.keying[0]
 	k.keying = k.keying[1:]
-	keys, err = oldest.job.waitKeys(ctx)
+	keys, err = oldest.job.waitKeys(ctx, nil)
 	return oldest.indexes, keys, err
 }

@@ -97,6 +97,7 @@ func (m *mockNetwork) getTriggerTime(round uint64) time.Time {
 
 // mockWorker serves the calls of both a gateway and an opener.
 type mockWorker struct {
+	tuvalov1connect.UnimplementedOpenerServiceHandler
 	tuvalov1connect.UnimplementedScheduleServiceHandler
 	tuvalov1connect.UnimplementedExchangeServiceHandler
 	tuvalov1connect.UnimplementedOpeningServiceHandler

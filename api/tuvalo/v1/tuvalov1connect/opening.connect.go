@@ -43,12 +43,18 @@ const (
 	// OpeningServiceGetSealedBidsProcedure is the fully-qualified name of the OpeningService's
 	// GetSealedBids RPC.
 	OpeningServiceGetSealedBidsProcedure = "/tuvalo.v1.OpeningService/GetSealedBids"
+	// OpeningServiceGetPairingValuesProcedure is the fully-qualified name of the OpeningService's
+	// GetPairingValues RPC.
+	OpeningServiceGetPairingValuesProcedure = "/tuvalo.v1.OpeningService/GetPairingValues"
 	// OpeningServiceSupplyReleasesProcedure is the fully-qualified name of the OpeningService's
 	// SupplyReleases RPC.
 	OpeningServiceSupplyReleasesProcedure = "/tuvalo.v1.OpeningService/SupplyReleases"
 	// OpenerServiceDeriveBidKeysProcedure is the fully-qualified name of the OpenerService's
 	// DeriveBidKeys RPC.
 	OpenerServiceDeriveBidKeysProcedure = "/tuvalo.v1.OpenerService/DeriveBidKeys"
+	// OpenerServiceComputePairingValuesProcedure is the fully-qualified name of the OpenerService's
+	// ComputePairingValues RPC.
+	OpenerServiceComputePairingValuesProcedure = "/tuvalo.v1.OpenerService/ComputePairingValues"
 	// OpenerServiceSetRoundKeyProcedure is the fully-qualified name of the OpenerService's SetRoundKey
 	// RPC.
 	OpenerServiceSetRoundKeyProcedure = "/tuvalo.v1.OpenerService/SetRoundKey"
@@ -61,6 +67,9 @@ type OpeningServiceClient interface {
 	WatchOpening(context.Context, *connect.Request[v1.WatchOpeningRequest]) (*connect.ServerStreamForClient[v1.WatchOpeningResponse], error)
 	// Waits until the gateway holds the bids. Fails with NOT_FOUND if the round closes without them.
 	GetSealedBids(context.Context, *connect.Request[v1.GetSealedBidsRequest]) (*connect.Response[v1.GetSealedBidsResponse], error)
+	// Waits for the round key, and returns the pairing values of single bids. Unlike the keys of
+	// ExchangeService.GetBidKeys, they can be verified. WatchOpening tells whether a gateway has this call.
+	GetPairingValues(context.Context, *connect.Request[v1.GetPairingValuesRequest]) (*connect.Response[v1.GetPairingValuesResponse], error)
 	// Gives the gateway releases that the caller has from a keyper, for when no other node reaches the keypers.
 	// The gateway verifies them unless it holds them all, and keeps those whose triggers it has seen.
 	SupplyReleases(context.Context, *connect.Request[v1.SupplyReleasesRequest]) (*connect.Response[v1.SupplyReleasesResponse], error)
@@ -89,6 +98,12 @@ func NewOpeningServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(openingServiceMethods.ByName("GetSealedBids")),
 			connect.WithClientOptions(opts...),
 		),
+		getPairingValues: connect.NewClient[v1.GetPairingValuesRequest, v1.GetPairingValuesResponse](
+			httpClient,
+			baseURL+OpeningServiceGetPairingValuesProcedure,
+			connect.WithSchema(openingServiceMethods.ByName("GetPairingValues")),
+			connect.WithClientOptions(opts...),
+		),
 		supplyReleases: connect.NewClient[v1.SupplyReleasesRequest, v1.SupplyReleasesResponse](
 			httpClient,
 			baseURL+OpeningServiceSupplyReleasesProcedure,
@@ -100,9 +115,10 @@ func NewOpeningServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // openingServiceClient implements OpeningServiceClient.
 type openingServiceClient struct {
-	watchOpening   *connect.Client[v1.WatchOpeningRequest, v1.WatchOpeningResponse]
-	getSealedBids  *connect.Client[v1.GetSealedBidsRequest, v1.GetSealedBidsResponse]
-	supplyReleases *connect.Client[v1.SupplyReleasesRequest, v1.SupplyReleasesResponse]
+	watchOpening     *connect.Client[v1.WatchOpeningRequest, v1.WatchOpeningResponse]
+	getSealedBids    *connect.Client[v1.GetSealedBidsRequest, v1.GetSealedBidsResponse]
+	getPairingValues *connect.Client[v1.GetPairingValuesRequest, v1.GetPairingValuesResponse]
+	supplyReleases   *connect.Client[v1.SupplyReleasesRequest, v1.SupplyReleasesResponse]
 }
 
 // WatchOpening calls tuvalo.v1.OpeningService.WatchOpening.
@@ -113,6 +129,11 @@ func (c *openingServiceClient) WatchOpening(ctx context.Context, req *connect.Re
 // GetSealedBids calls tuvalo.v1.OpeningService.GetSealedBids.
 func (c *openingServiceClient) GetSealedBids(ctx context.Context, req *connect.Request[v1.GetSealedBidsRequest]) (*connect.Response[v1.GetSealedBidsResponse], error) {
 	return c.getSealedBids.CallUnary(ctx, req)
+}
+
+// GetPairingValues calls tuvalo.v1.OpeningService.GetPairingValues.
+func (c *openingServiceClient) GetPairingValues(ctx context.Context, req *connect.Request[v1.GetPairingValuesRequest]) (*connect.Response[v1.GetPairingValuesResponse], error) {
+	return c.getPairingValues.CallUnary(ctx, req)
 }
 
 // SupplyReleases calls tuvalo.v1.OpeningService.SupplyReleases.
@@ -127,6 +148,9 @@ type OpeningServiceHandler interface {
 	WatchOpening(context.Context, *connect.Request[v1.WatchOpeningRequest], *connect.ServerStream[v1.WatchOpeningResponse]) error
 	// Waits until the gateway holds the bids. Fails with NOT_FOUND if the round closes without them.
 	GetSealedBids(context.Context, *connect.Request[v1.GetSealedBidsRequest]) (*connect.Response[v1.GetSealedBidsResponse], error)
+	// Waits for the round key, and returns the pairing values of single bids. Unlike the keys of
+	// ExchangeService.GetBidKeys, they can be verified. WatchOpening tells whether a gateway has this call.
+	GetPairingValues(context.Context, *connect.Request[v1.GetPairingValuesRequest]) (*connect.Response[v1.GetPairingValuesResponse], error)
 	// Gives the gateway releases that the caller has from a keyper, for when no other node reaches the keypers.
 	// The gateway verifies them unless it holds them all, and keeps those whose triggers it has seen.
 	SupplyReleases(context.Context, *connect.Request[v1.SupplyReleasesRequest]) (*connect.Response[v1.SupplyReleasesResponse], error)
@@ -151,6 +175,12 @@ func NewOpeningServiceHandler(svc OpeningServiceHandler, opts ...connect.Handler
 		connect.WithSchema(openingServiceMethods.ByName("GetSealedBids")),
 		connect.WithHandlerOptions(opts...),
 	)
+	openingServiceGetPairingValuesHandler := connect.NewUnaryHandler(
+		OpeningServiceGetPairingValuesProcedure,
+		svc.GetPairingValues,
+		connect.WithSchema(openingServiceMethods.ByName("GetPairingValues")),
+		connect.WithHandlerOptions(opts...),
+	)
 	openingServiceSupplyReleasesHandler := connect.NewUnaryHandler(
 		OpeningServiceSupplyReleasesProcedure,
 		svc.SupplyReleases,
@@ -163,6 +193,8 @@ func NewOpeningServiceHandler(svc OpeningServiceHandler, opts ...connect.Handler
 			openingServiceWatchOpeningHandler.ServeHTTP(w, r)
 		case OpeningServiceGetSealedBidsProcedure:
 			openingServiceGetSealedBidsHandler.ServeHTTP(w, r)
+		case OpeningServiceGetPairingValuesProcedure:
+			openingServiceGetPairingValuesHandler.ServeHTTP(w, r)
 		case OpeningServiceSupplyReleasesProcedure:
 			openingServiceSupplyReleasesHandler.ServeHTTP(w, r)
 		default:
@@ -182,6 +214,10 @@ func (UnimplementedOpeningServiceHandler) GetSealedBids(context.Context, *connec
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.OpeningService.GetSealedBids is not implemented"))
 }
 
+func (UnimplementedOpeningServiceHandler) GetPairingValues(context.Context, *connect.Request[v1.GetPairingValuesRequest]) (*connect.Response[v1.GetPairingValuesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.OpeningService.GetPairingValues is not implemented"))
+}
+
 func (UnimplementedOpeningServiceHandler) SupplyReleases(context.Context, *connect.Request[v1.SupplyReleasesRequest]) (*connect.Response[v1.SupplyReleasesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.OpeningService.SupplyReleases is not implemented"))
 }
@@ -190,7 +226,9 @@ func (UnimplementedOpeningServiceHandler) SupplyReleases(context.Context, *conne
 type OpenerServiceClient interface {
 	// Waits for the round key unless the request has it, and returns the bid keys.
 	DeriveBidKeys(context.Context, *connect.Request[v1.DeriveBidKeysRequest]) (*connect.Response[v1.DeriveBidKeysResponse], error)
-	// Ends the wait of the round's DeriveBidKeys calls.
+	// Is DeriveBidKeys for a caller that verifies the result. An older opener fails at once with UNIMPLEMENTED.
+	ComputePairingValues(context.Context, *connect.Request[v1.ComputePairingValuesRequest]) (*connect.Response[v1.ComputePairingValuesResponse], error)
+	// Ends the wait of the round's other calls.
 	SetRoundKey(context.Context, *connect.Request[v1.SetRoundKeyRequest]) (*connect.Response[v1.SetRoundKeyResponse], error)
 }
 
@@ -211,6 +249,12 @@ func NewOpenerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(openerServiceMethods.ByName("DeriveBidKeys")),
 			connect.WithClientOptions(opts...),
 		),
+		computePairingValues: connect.NewClient[v1.ComputePairingValuesRequest, v1.ComputePairingValuesResponse](
+			httpClient,
+			baseURL+OpenerServiceComputePairingValuesProcedure,
+			connect.WithSchema(openerServiceMethods.ByName("ComputePairingValues")),
+			connect.WithClientOptions(opts...),
+		),
 		setRoundKey: connect.NewClient[v1.SetRoundKeyRequest, v1.SetRoundKeyResponse](
 			httpClient,
 			baseURL+OpenerServiceSetRoundKeyProcedure,
@@ -222,13 +266,19 @@ func NewOpenerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // openerServiceClient implements OpenerServiceClient.
 type openerServiceClient struct {
-	deriveBidKeys *connect.Client[v1.DeriveBidKeysRequest, v1.DeriveBidKeysResponse]
-	setRoundKey   *connect.Client[v1.SetRoundKeyRequest, v1.SetRoundKeyResponse]
+	deriveBidKeys        *connect.Client[v1.DeriveBidKeysRequest, v1.DeriveBidKeysResponse]
+	computePairingValues *connect.Client[v1.ComputePairingValuesRequest, v1.ComputePairingValuesResponse]
+	setRoundKey          *connect.Client[v1.SetRoundKeyRequest, v1.SetRoundKeyResponse]
 }
 
 // DeriveBidKeys calls tuvalo.v1.OpenerService.DeriveBidKeys.
 func (c *openerServiceClient) DeriveBidKeys(ctx context.Context, req *connect.Request[v1.DeriveBidKeysRequest]) (*connect.Response[v1.DeriveBidKeysResponse], error) {
 	return c.deriveBidKeys.CallUnary(ctx, req)
+}
+
+// ComputePairingValues calls tuvalo.v1.OpenerService.ComputePairingValues.
+func (c *openerServiceClient) ComputePairingValues(ctx context.Context, req *connect.Request[v1.ComputePairingValuesRequest]) (*connect.Response[v1.ComputePairingValuesResponse], error) {
+	return c.computePairingValues.CallUnary(ctx, req)
 }
 
 // SetRoundKey calls tuvalo.v1.OpenerService.SetRoundKey.
@@ -240,7 +290,9 @@ func (c *openerServiceClient) SetRoundKey(ctx context.Context, req *connect.Requ
 type OpenerServiceHandler interface {
 	// Waits for the round key unless the request has it, and returns the bid keys.
 	DeriveBidKeys(context.Context, *connect.Request[v1.DeriveBidKeysRequest]) (*connect.Response[v1.DeriveBidKeysResponse], error)
-	// Ends the wait of the round's DeriveBidKeys calls.
+	// Is DeriveBidKeys for a caller that verifies the result. An older opener fails at once with UNIMPLEMENTED.
+	ComputePairingValues(context.Context, *connect.Request[v1.ComputePairingValuesRequest]) (*connect.Response[v1.ComputePairingValuesResponse], error)
+	// Ends the wait of the round's other calls.
 	SetRoundKey(context.Context, *connect.Request[v1.SetRoundKeyRequest]) (*connect.Response[v1.SetRoundKeyResponse], error)
 }
 
@@ -257,6 +309,12 @@ func NewOpenerServiceHandler(svc OpenerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(openerServiceMethods.ByName("DeriveBidKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
+	openerServiceComputePairingValuesHandler := connect.NewUnaryHandler(
+		OpenerServiceComputePairingValuesProcedure,
+		svc.ComputePairingValues,
+		connect.WithSchema(openerServiceMethods.ByName("ComputePairingValues")),
+		connect.WithHandlerOptions(opts...),
+	)
 	openerServiceSetRoundKeyHandler := connect.NewUnaryHandler(
 		OpenerServiceSetRoundKeyProcedure,
 		svc.SetRoundKey,
@@ -267,6 +325,8 @@ func NewOpenerServiceHandler(svc OpenerServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case OpenerServiceDeriveBidKeysProcedure:
 			openerServiceDeriveBidKeysHandler.ServeHTTP(w, r)
+		case OpenerServiceComputePairingValuesProcedure:
+			openerServiceComputePairingValuesHandler.ServeHTTP(w, r)
 		case OpenerServiceSetRoundKeyProcedure:
 			openerServiceSetRoundKeyHandler.ServeHTTP(w, r)
 		default:
@@ -280,6 +340,10 @@ type UnimplementedOpenerServiceHandler struct{}
 
 func (UnimplementedOpenerServiceHandler) DeriveBidKeys(context.Context, *connect.Request[v1.DeriveBidKeysRequest]) (*connect.Response[v1.DeriveBidKeysResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.OpenerService.DeriveBidKeys is not implemented"))
+}
+
+func (UnimplementedOpenerServiceHandler) ComputePairingValues(context.Context, *connect.Request[v1.ComputePairingValuesRequest]) (*connect.Response[v1.ComputePairingValuesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.OpenerService.ComputePairingValues is not implemented"))
 }
 
 func (UnimplementedOpenerServiceHandler) SetRoundKey(context.Context, *connect.Request[v1.SetRoundKeyRequest]) (*connect.Response[v1.SetRoundKeyResponse], error) {

@@ -4,7 +4,10 @@
 
 package kernel
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+	"unsafe"
+)
 
 type (
 	elementAVX2 [8][4]float64    // one field element in each lane
@@ -19,6 +22,7 @@ type scratchAVX2 struct {
 
 var layoutAVX2 = layout{
 	laneCount:     4,
+	hasFloatLimbs: true,
 	limbBits:      49,
 	topLimb:       7,
 	radixBits:     343,
@@ -12039,4 +12043,80 @@ func (*scratchAVX2) broadcast(z *elementAVX2, x *limbs) {
 	v25 := v24.Add(v2)
 	v26 := v25.AsFloat64x4().Sub(v4)
 	v26.Store(&z[7])
+}
+
+// gather sets each lane of z to its element of x.
+func (*scratchAVX2) gather(z *[6][2]elementAVX2, x *packedLanes) {
+	for i := range uint(12) {
+		v1 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[0][i][0])))
+		v2 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[1][i][0])))
+		v3 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[2][i][0])))
+		v4 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[3][i][0])))
+		v5 := v1.InterleaveLoGrouped(v2)
+		v6 := v3.InterleaveLoGrouped(v4)
+		v7 := v5.Select128FromPair(0, 2, v6)
+		v8 := v5.Select128FromPair(1, 3, v6)
+		v9 := v1.InterleaveHiGrouped(v2)
+		v10 := v3.InterleaveHiGrouped(v4)
+		v11 := v9.Select128FromPair(0, 2, v10)
+		v12 := v9.Select128FromPair(1, 3, v10)
+		v7.Store((*[4]uint64)(unsafe.Pointer(&z[i/2][i%2][0])))
+		v11.Store((*[4]uint64)(unsafe.Pointer(&z[i/2][i%2][1])))
+		v8.Store((*[4]uint64)(unsafe.Pointer(&z[i/2][i%2][2])))
+		v12.Store((*[4]uint64)(unsafe.Pointer(&z[i/2][i%2][3])))
+		v13 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[0][i][4])))
+		v14 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[1][i][4])))
+		v15 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[2][i][4])))
+		v16 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[3][i][4])))
+		v17 := v13.InterleaveLoGrouped(v14)
+		v18 := v15.InterleaveLoGrouped(v16)
+		v19 := v17.Select128FromPair(0, 2, v18)
+		v20 := v17.Select128FromPair(1, 3, v18)
+		v21 := v13.InterleaveHiGrouped(v14)
+		v22 := v15.InterleaveHiGrouped(v16)
+		v23 := v21.Select128FromPair(0, 2, v22)
+		v24 := v21.Select128FromPair(1, 3, v22)
+		v19.Store((*[4]uint64)(unsafe.Pointer(&z[i/2][i%2][4])))
+		v23.Store((*[4]uint64)(unsafe.Pointer(&z[i/2][i%2][5])))
+		v20.Store((*[4]uint64)(unsafe.Pointer(&z[i/2][i%2][6])))
+		v24.Store((*[4]uint64)(unsafe.Pointer(&z[i/2][i%2][7])))
+	}
+}
+
+// scatter stores each lane of x in its element of z.
+func (*scratchAVX2) scatter(z *packedLanes, x *[6][2]elementAVX2) {
+	for i := range uint(12) {
+		v1 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[i/2][i%2][0])))
+		v2 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[i/2][i%2][1])))
+		v3 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[i/2][i%2][2])))
+		v4 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[i/2][i%2][3])))
+		v5 := v1.InterleaveLoGrouped(v2)
+		v6 := v3.InterleaveLoGrouped(v4)
+		v7 := v5.Select128FromPair(0, 2, v6)
+		v8 := v5.Select128FromPair(1, 3, v6)
+		v9 := v1.InterleaveHiGrouped(v2)
+		v10 := v3.InterleaveHiGrouped(v4)
+		v11 := v9.Select128FromPair(0, 2, v10)
+		v12 := v9.Select128FromPair(1, 3, v10)
+		v7.Store((*[4]uint64)(unsafe.Pointer(&z[0][i][0])))
+		v11.Store((*[4]uint64)(unsafe.Pointer(&z[1][i][0])))
+		v8.Store((*[4]uint64)(unsafe.Pointer(&z[2][i][0])))
+		v12.Store((*[4]uint64)(unsafe.Pointer(&z[3][i][0])))
+		v13 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[i/2][i%2][4])))
+		v14 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[i/2][i%2][5])))
+		v15 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[i/2][i%2][6])))
+		v16 := archsimd.LoadUint64x4((*[4]uint64)(unsafe.Pointer(&x[i/2][i%2][7])))
+		v17 := v13.InterleaveLoGrouped(v14)
+		v18 := v15.InterleaveLoGrouped(v16)
+		v19 := v17.Select128FromPair(0, 2, v18)
+		v20 := v17.Select128FromPair(1, 3, v18)
+		v21 := v13.InterleaveHiGrouped(v14)
+		v22 := v15.InterleaveHiGrouped(v16)
+		v23 := v21.Select128FromPair(0, 2, v22)
+		v24 := v21.Select128FromPair(1, 3, v22)
+		v19.Store((*[4]uint64)(unsafe.Pointer(&z[0][i][4])))
+		v23.Store((*[4]uint64)(unsafe.Pointer(&z[1][i][4])))
+		v20.Store((*[4]uint64)(unsafe.Pointer(&z[2][i][4])))
+		v24.Store((*[4]uint64)(unsafe.Pointer(&z[3][i][4])))
+	}
 }

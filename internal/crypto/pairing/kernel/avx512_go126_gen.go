@@ -4,7 +4,10 @@
 
 package kernel
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+	"unsafe"
+)
 
 type (
 	elementAVX512 [7][8]int64     // one field element in each lane
@@ -19,6 +22,7 @@ type scratchAVX512 struct {
 
 var layoutAVX512 = layout{
 	laneCount:     8,
+	hasFloatLimbs: false,
 	limbBits:      55,
 	topLimb:       6,
 	radixBits:     385,
@@ -10051,4 +10055,100 @@ func (*scratchAVX512) broadcast(z *elementAVX512, x *limbs) {
 	v6.Store(&z[5])
 	v7 := archsimd.BroadcastInt64x8(int64(x[6]))
 	v7.Store(&z[6])
+}
+
+// gather sets each lane of z to its element of x.
+func (*scratchAVX512) gather(z *[6][2]elementAVX512, x *packedLanes) {
+	for i := range uint(12) {
+		v1 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[0][i][0])))
+		v2 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[1][i][0])))
+		v3 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[2][i][0])))
+		v4 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[3][i][0])))
+		v5 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[4][i][0])))
+		v6 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[5][i][0])))
+		v7 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[6][i][0])))
+		v8 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[7][i][0])))
+		v9 := archsimd.LoadUint64x8(&evenIndexes)
+		v10 := archsimd.LoadUint64x8(&oddIndexes)
+		v11 := v1.ConcatPermute(v2, v9)
+		v12 := v1.ConcatPermute(v2, v10)
+		v13 := v3.ConcatPermute(v4, v9)
+		v14 := v3.ConcatPermute(v4, v10)
+		v15 := v5.ConcatPermute(v6, v9)
+		v16 := v5.ConcatPermute(v6, v10)
+		v17 := v7.ConcatPermute(v8, v9)
+		v18 := v7.ConcatPermute(v8, v10)
+		v19 := v11.ConcatPermute(v13, v9)
+		v20 := v11.ConcatPermute(v13, v10)
+		v21 := v15.ConcatPermute(v17, v9)
+		v22 := v15.ConcatPermute(v17, v10)
+		v23 := v12.ConcatPermute(v14, v9)
+		v24 := v12.ConcatPermute(v14, v10)
+		v25 := v16.ConcatPermute(v18, v9)
+		v26 := v16.ConcatPermute(v18, v10)
+		v27 := v19.ConcatPermute(v21, v9)
+		v28 := v19.ConcatPermute(v21, v10)
+		v29 := v23.ConcatPermute(v25, v9)
+		v30 := v23.ConcatPermute(v25, v10)
+		v31 := v20.ConcatPermute(v22, v9)
+		v32 := v20.ConcatPermute(v22, v10)
+		v33 := v24.ConcatPermute(v26, v9)
+		v34 := v24.ConcatPermute(v26, v10)
+		v27.Store((*[8]int64)(unsafe.Pointer(&z[i/2][i%2][0])))
+		v29.Store((*[8]int64)(unsafe.Pointer(&z[i/2][i%2][1])))
+		v31.Store((*[8]int64)(unsafe.Pointer(&z[i/2][i%2][2])))
+		v33.Store((*[8]int64)(unsafe.Pointer(&z[i/2][i%2][3])))
+		v28.Store((*[8]int64)(unsafe.Pointer(&z[i/2][i%2][4])))
+		v30.Store((*[8]int64)(unsafe.Pointer(&z[i/2][i%2][5])))
+		v32.Store((*[8]int64)(unsafe.Pointer(&z[i/2][i%2][6])))
+		_ = v34
+	}
+}
+
+// scatter stores each lane of x in its element of z.
+func (*scratchAVX512) scatter(z *packedLanes, x *[6][2]elementAVX512) {
+	for i := range uint(12) {
+		v1 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[i/2][i%2][0])))
+		v2 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[i/2][i%2][1])))
+		v3 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[i/2][i%2][2])))
+		v4 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[i/2][i%2][3])))
+		v5 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[i/2][i%2][4])))
+		v6 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[i/2][i%2][5])))
+		v7 := archsimd.LoadInt64x8((*[8]int64)(unsafe.Pointer(&x[i/2][i%2][6])))
+		v8 := archsimd.Int64x8{}
+		v9 := archsimd.LoadUint64x8(&evenIndexes)
+		v10 := archsimd.LoadUint64x8(&oddIndexes)
+		v11 := v1.ConcatPermute(v2, v9)
+		v12 := v1.ConcatPermute(v2, v10)
+		v13 := v3.ConcatPermute(v4, v9)
+		v14 := v3.ConcatPermute(v4, v10)
+		v15 := v5.ConcatPermute(v6, v9)
+		v16 := v5.ConcatPermute(v6, v10)
+		v17 := v7.ConcatPermute(v8, v9)
+		v18 := v7.ConcatPermute(v8, v10)
+		v19 := v11.ConcatPermute(v13, v9)
+		v20 := v11.ConcatPermute(v13, v10)
+		v21 := v15.ConcatPermute(v17, v9)
+		v22 := v15.ConcatPermute(v17, v10)
+		v23 := v12.ConcatPermute(v14, v9)
+		v24 := v12.ConcatPermute(v14, v10)
+		v25 := v16.ConcatPermute(v18, v9)
+		v26 := v16.ConcatPermute(v18, v10)
+		v27 := v19.ConcatPermute(v21, v9)
+		v28 := v19.ConcatPermute(v21, v10)
+		v29 := v23.ConcatPermute(v25, v9)
+		v30 := v23.ConcatPermute(v25, v10)
+		v31 := v20.ConcatPermute(v22, v9)
+		v32 := v20.ConcatPermute(v22, v10)
+		v33 := v24.ConcatPermute(v26, v9)
+		v34 := v24.ConcatPermute(v26, v10)
+		v27.Store((*[8]int64)(unsafe.Pointer(&z[0][i][0])))
+		v29.Store((*[8]int64)(unsafe.Pointer(&z[1][i][0])))
+		v31.Store((*[8]int64)(unsafe.Pointer(&z[2][i][0])))
+		v33.Store((*[8]int64)(unsafe.Pointer(&z[3][i][0])))
+		v28.Store((*[8]int64)(unsafe.Pointer(&z[4][i][0])))
+		v30.Store((*[8]int64)(unsafe.Pointer(&z[5][i][0])))
+		v32.Store((*[8]int64)(unsafe.Pointer(&z[6][i][0])))
+		v34.Store((*[8]int64)(unsafe.Pointer(&z[7][i][0])))
+	}
 }

@@ -46,6 +46,10 @@ func (e *engine[E]) newDecoder() *decoder[E] {
 	return &decoder[E]{field[E]{e.newArithmetic(), e.converter}, new(decoderState[E])}
 }
 
+func (e *engine[E]) newPackedMultiplier() *packedMultiplier[E] {
+	return &packedMultiplier[E]{field: field[E]{e.newArithmetic(), e.converter}, packedState: new(packedState[E])}
+}
+
 // register adds e to Supported if this CPU can run it.
 func (e *engine[E]) register() {
 	if !e.isSupported {
@@ -56,6 +60,7 @@ func (e *engine[E]) register() {
 	multipliers := sync.Pool{New: func() any {
 		return &multiplier[E]{field: field[E]{e.newArithmetic(), e.converter}, multiplierState: new(multiplierState[E])}
 	}}
+	packedMultipliers := sync.Pool{New: func() any { return e.newPackedMultiplier() }}
 	Supported = append(Supported, &Kernel{
 		Name:      e.name,
 		LaneCount: e.laneCount,
@@ -91,6 +96,13 @@ func (e *engine[E]) register() {
 				defer pairers.Put(p)
 				return p.pair(lines, points, results)
 			}
+		},
+		Pack:   e.pack,
+		Unpack: e.unpack,
+		MultiplyPacked: func(multiplications []Multiplication[Packed]) {
+			m := packedMultipliers.Get().(*packedMultiplier[E])
+			defer packedMultipliers.Put(m)
+			m.multiplyPacked(multiplications)
 		},
 	})
 }

@@ -28,6 +28,8 @@ type arithmetic[E any] interface {
 	negate(z *E)
 	blend(z, x *E, mask *laneMask)
 	clearScratch()
+	gather(z *fp12[E], x *packedLanes)
+	scatter(z *packedLanes, x *fp12[E])
 	multiply(z, x, y *E)
 	square(z, x *E)
 	multiply2(z, x, y *[2]E)

@@ -42,6 +42,15 @@ type Ladder struct {
 	Columns []Column
 }
 
+// Packed holds one element of Fp12 in the form of one kernel, contiguously.
+type Packed [12][8]uint64
+
+// Multiplication multiplies Product by Factor, or by its conjugate, which is the inverse of a cyclotomic Factor.
+type Multiplication[V any] struct {
+	Product, Factor *V
+	IsConjugate     bool
+}
+
 // Kernel is the code for one instruction set. Its functions are safe for concurrent use.
 type Kernel struct {
 	Name string
@@ -70,6 +79,14 @@ type Kernel struct {
 
 	// PrepareLines returns the pairing with the G2 point of table.
 	PrepareLines func(table *LineTable) PairFunc
+
+	// Pack and Unpack convert from and to gnark-crypto's form.
+	Pack   func(z *Packed, x *bls12381.GT)
+	Unpack func(z *bls12381.GT, x *Packed)
+
+	// MultiplyPacked performs multiplications in order, LaneCount at a time. The Product of
+	// one must not be an operand of another within such a batch.
+	MultiplyPacked func(multiplications []Multiplication[Packed])
 }
 
 // Supported lists the kernels that this build and CPU can run, fastest first. It is set during

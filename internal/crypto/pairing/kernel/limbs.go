@@ -23,6 +23,7 @@ var zeroLimbs limbs
 // layout is the form that field elements have on one instruction set: x·2^radixBits mod p, in signed limbs.
 type layout struct {
 	laneCount     int
+	hasFloatLimbs bool
 	limbBits      uint
 	topLimb       uint
 	radixBits     uint

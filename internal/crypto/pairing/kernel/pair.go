@@ -83,7 +83,7 @@ func (g pairerGroup[E]) pair(lines lineLimbs, points []bls12381.G1Affine, result
 		for i := range chunk {
 			yInverses[i] = chunk[i].Y
 		}
-		invertAll(yInverses[:len(chunk)])
+		InvertAll(yInverses[:len(chunk)])
 		active := g[:(len(chunk)+laneCount-1)/laneCount]
 		for index, p := range active {
 			for lane := range laneCount {
@@ -273,7 +273,7 @@ func (g pairerGroup[E]) invert() {
 		}
 		return
 	}
-	invertAll(values[:last.laneCount])
+	InvertAll(values[:last.laneCount])
 	for lane := range last.laneCount {
 		last.failed[lane] = last.failed[lane] || values[lane].IsZero()
 		last.setLane(remaining, lane, &values[lane])
@@ -284,22 +284,4 @@ func (g pairerGroup[E]) invert() {
 		last.set(&g[i].inverse, &g[i-1].prefix)
 	}
 	last.set(&g[0].inverse, remaining)
-}
-
-// invertAll is fp.BatchInvert in place, without its allocations. Zeros stay zero.
-func invertAll(values []fp.Element) {
-	var prefixes [GroupSize]fp.Element
-	product := fp.One()
-	for i := range values {
-		if prefixes[i] = product; !values[i].IsZero() {
-			product.Mul(&product, &values[i])
-		}
-	}
-	product.Inverse(&product)
-	for i, value := range slices.Backward(values) {
-		if !value.IsZero() {
-			values[i].Mul(&prefixes[i], &product)
-			product.Mul(&product, &value)
-		}
-	}
 }

@@ -20,7 +20,10 @@ var memoryAccessPattern = regexp.MustCompile(`(archsimd\.Load\w+|\.Store)\(`)
 
 var dialects = []dialect{
 	{26, func(source []byte) []byte { return source }},
-	{27, func(source []byte) []byte { return memoryAccessPattern.ReplaceAll(source, []byte("${1}Array(")) }},
+	{27, func(source []byte) []byte {
+		source = bytes.ReplaceAll(source, []byte("Select128FromPair"), []byte("ConcatPermute128Scalars"))
+		return memoryAccessPattern.ReplaceAll(source, []byte("${1}Array("))
+	}},
 }
 
 func (d dialect) getFileName(t *target) string {

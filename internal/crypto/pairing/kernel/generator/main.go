@@ -119,6 +119,7 @@ func generateSource(t *target, definitions []definition) ([]byte, error) {
 		}
 	}
 	p.addBroadcast()
+	p.addTranspositions()
 	return p.formatFile()
 }
 

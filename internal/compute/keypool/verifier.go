@@ -1,0 +1,229 @@
+package keypool
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/batchcheck"
+)
+
+// VerifyBatchSize is the number of values on whose multiples Verifier.DeriveKeys is fastest.
+const VerifyBatchSize = batchcheck.BatchSize
+
+// Verifier derives the bid keys of one round from the pairing values of workers that it does not trust.
+// It is safe for concurrent use. A position is the index of an encapsulation among all that were added.
+//
+//  1. AddEncapsulations runs as the bids arrive, before the trigger.
+//  2. StartPairings follows the last of those calls, once the round key is known.
+//  3. DeriveKeys takes one value for each position, and returns provisional keys.
+//  4. Verify follows the last of those calls, and corrects the keys that were wrong.
+//
+// The caller must have verified the round key of every opener that it passes.
+type Verifier struct {
+	pool      *Pool
+	target    bid.Target
+	check     *batchcheck.Check
+	positions positionTable
+	// key is set by StartPairings.
+	key *pairing.Fixed
+
+	// pendingCount counts the blocks that are not decoded, and the call of StartPairings until it is
+	// made. Whoever takes it to zero calls startPairingJob, and sends the result to pairingJob.
+	pendingCount    atomic.Int64
+	startPairingJob func() *Job
+	pairingJob      chan *Job
+}
+
+// Correction replaces the provisional key of a position, for which Worker has sent a wrong value.
+type Correction struct {
+	Position, Worker int
+	Key              bid.Key
+}
+
+// NewVerifier returns a Verifier without positions.
+func (p *Pool) NewVerifier(target bid.Target) *Verifier {
+	v := &Verifier{pool: p, target: target, check: batchcheck.New(), pairingJob: make(chan *Job, 1)}
+	v.pendingCount.Store(1)
+	return v
+}
+
+// AddEncapsulations gives the next positions to concatenated encapsulations, which it retains, and queues their decoding.
+func (v *Verifier) AddEncapsulations(ctx context.Context, priority Priority, encapsulations []byte) {
+	var added []block
+	for chunk := range slices.Chunk(encapsulations, VerifyBatchSize*EncapsulationSize) {
+		v.pendingCount.Add(1)
+		added = append(added, v.positions.addBlock(chunk, func() []batchcheck.Term {
+			defer v.finishPendingStep()
+			return v.check.AddPoints(pairing.DecodeConfirmed(listPoints(chunk, EncapsulationSize)))
+		}))
+	}
+	v.pool.StartJob(ctx, priority.forDecoding(), len(added), func(index int) { added[index].getTerms() })
+}
+
+// StartPairings queues the pairings of the check, or has them queued once all positions are decoded.
+func (v *Verifier) StartPairings(ctx context.Context, priority Priority, opener *bid.Opener) {
+	v.key = opener.GetPairing()
+	v.startPairingJob = func() *Job { return v.pairSums(ctx, priority, v.check) }
+	v.finishPendingStep()
+}
+
+func (v *Verifier) finishPendingStep() {
+	if v.pendingCount.Add(-1) == 0 {
+		v.pairingJob <- v.startPairingJob()
+	}
+}
+
+func (v *Verifier) pairSums(ctx context.Context, priority Priority, check *batchcheck.Check) *Job {
+	return v.pool.StartJob(ctx, priority, batchcheck.TestCount, func(test int) { check.PairSum(test, v.key) })
+}
+
+// ComputeValues does a worker's part for count positions from first on, with the points that are already decoded.
+func (v *Verifier) ComputeValues(ctx context.Context, priority Priority, first, count int, waitOpener OpenerWaiter) ([]byte, error) {
+	if err := v.positions.checkRange(first, count); err != nil {
+		return nil, err
+	}
+	return v.pool.pairPoints(ctx, priority, count, waitOpener, func(from, to int) []bls12381.G1Affine {
+		b := v.positions.readBatch(first+from, first+to)
+		defer b.release()
+		return b.listPoints()
+	})
+}
+
+// DeriveFinalKeys returns keys that need no Verify, for a round that is too small to repay the check, or that has no other worker.
+func (v *Verifier) DeriveFinalKeys(ctx context.Context, priority Priority, first, count int, waitOpener OpenerWaiter) ([]bid.Key, error) {
+	if err := v.positions.checkRange(first, count); err != nil {
+		return nil, err
+	}
+	keys := make([]bid.Key, count)
+	opener, err := waitOpener(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = v.pool.RunRanges(ctx, priority, count, v.pool.divideAmongThreads(count, bid.FinalBatchSize), func(from, to int) {
+		b := v.positions.readBatch(first+from, first+to)
+		defer b.release()
+		opener.GetPairing().PairConfirmed(b.listPoints(), b.values)
+		for i := range b.values {
+			keys[from+i] = b.deriveKey(&v.target, i)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return keys, nil
+}
+
+// DeriveKeys returns provisional keys for the concatenated values that worker has sent for the positions from first on. Nothing
+// that they decrypt may be used before Verify. It retains values, runs on the calling goroutine, and may be a task of the pool.
+func (v *Verifier) DeriveKeys(first int, values []byte, worker int) ([]bid.Key, error) {
+	if len(values)%ValueSize != 0 {
+		return nil, fmt.Errorf("values has %d bytes, expected a multiple of %d", len(values), ValueSize)
+	}
+	if err := v.positions.checkRange(first, len(values)/ValueSize); err != nil {
+		return nil, err
+	}
+	keys := make([]bid.Key, 0, len(values)/ValueSize)
+	for chunk := range slices.Chunk(values, VerifyBatchSize*ValueSize) {
+		added := answer{first + len(keys), worker, chunk}
+		if err := v.positions.addAnswer(added); err != nil {
+			return nil, err
+		}
+		b := v.positions.readBatch(added.first, added.getEnd())
+		v.check.AddValues(b.terms, chunk, b.values)
+		for i := range b.values {
+			keys = append(keys, b.deriveKey(&v.target, i))
+		}
+		b.release()
+	}
+	return keys, nil
+}
+
+// Verify returns a correction for each wrong value. All other keys are then final. It may be called once.
+func (v *Verifier) Verify(ctx context.Context, priority Priority) ([]Correction, error) {
+	answers, err := v.positions.listAnswers()
+	if err != nil {
+		return nil, err
+	}
+	var pairings *Job
+	select {
+	case pairings = <-v.pairingJob: // DeriveKeys has decoded every block.
+	default:
+		return nil, errors.New("each call of Verify needs an earlier call of StartPairings")
+	}
+	if hasPassed, err := v.runTests(ctx, priority, v.check, pairings); hasPassed || err != nil {
+		return nil, err
+	}
+	answersByWorker := map[int][]answer{}
+	for _, a := range answers {
+		answersByWorker[a.worker] = append(answersByWorker[a.worker], a)
+	}
+	var corrections []Correction
+	for _, worker := range slices.Sorted(maps.Keys(answersByWorker)) {
+		found, err := v.correctAnswers(ctx, priority, answersByWorker[worker])
+		if err != nil {
+			return nil, err
+		}
+		corrections = append(corrections, found...)
+	}
+	return corrections, nil
+}
+
+func (v *Verifier) runTests(ctx context.Context, priority Priority, check *batchcheck.Check, pairings *Job) (hasPassed bool, err error) {
+	if err := pairings.Wait(); err != nil {
+		return false, err
+	}
+	var passedCount atomic.Int64
+	err = v.pool.StartJob(ctx, priority, batchcheck.TestCount, func(test int) {
+		if check.RunTest(test) {
+			passedCount.Add(1)
+		}
+	}).Wait()
+	return passedCount.Load() == int64(batchcheck.TestCount), err
+}
+
+// correctAnswers accepts answers if they pass a whole check of their own, with fresh weights, and otherwise recomputes them.
+func (v *Verifier) correctAnswers(ctx context.Context, priority Priority, answers []answer) ([]Correction, error) {
+	processAnswers := func(process func(index int, b *batch)) error {
+		return v.pool.StartJob(ctx, priority, len(answers), func(index int) {
+			b := v.positions.readBatch(answers[index].first, answers[index].getEnd())
+			defer b.release()
+			process(index, b)
+		}).Wait()
+	}
+	check := batchcheck.New()
+	err := processAnswers(func(index int, b *batch) {
+		check.AddValues(check.AddPoints(b.listPoints()), answers[index].values, b.values)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if hasPassed, err := v.runTests(ctx, priority, check, v.pairSums(ctx, priority, check)); hasPassed || err != nil {
+		return nil, err
+	}
+	corrections := make([][]Correction, len(answers))
+	if err := processAnswers(func(index int, b *batch) { corrections[index] = v.recomputeAnswer(answers[index], b) }); err != nil {
+		return nil, err
+	}
+	return slices.Concat(corrections...), nil
+}
+
+// recomputeAnswer blames the worker only for a value that differs from the pairing, and never for a failed test alone.
+func (v *Verifier) recomputeAnswer(received answer, b *batch) (corrections []Correction) {
+	v.key.PairConfirmed(b.listPoints(), b.values)
+	expected := pairing.CompressValues(nil, b.values)
+	for i := range b.values {
+		if !b.terms[i].Point.IsInfinity() && !bytes.Equal(received.values[i*ValueSize:][:ValueSize], expected[i*ValueSize:][:ValueSize]) {
+			corrections = append(corrections, Correction{Position: received.first + i, Worker: received.worker, Key: b.deriveKey(&v.target, i)})
+		}
+	}
+	return corrections
+}
