@@ -238,3 +238,8 @@ func computeSignedDigest(marketID network.Hash, unsigned []byte) network.Hash {
 func ComputeLookupDigest(marketID network.Hash, trader network.Identity, id ID) network.Hash {
 	return digest.New("tuvalo/bid-lookup/v1").AddFixed(marketID[:]).AddFixed(trader[:]).AddFixed(id[:]).Sum()
 }
+
+// ComputeListDigest returns what a trader signs to list the page of its bids that starts at firstIndex of firstRound.
+func ComputeListDigest(marketID network.Hash, trader network.Identity, firstRound network.Round, firstIndex uint64) network.Hash {
+	return digest.New("tuvalo/bid-list/v1").AddFixed(marketID[:]).AddFixed(trader[:]).AddUint64(uint64(firstRound)).AddUint64(firstIndex).Sum()
+}

@@ -51,9 +51,10 @@ const (
 
 // submission is one bid on its way from Submit to a batch.
 type submission struct {
-	ctx     context.Context
-	sealed  *bid.Sealed
-	outcome chan batchOutcome // Capacity 1.
+	ctx      context.Context
+	sealed   *bid.Sealed
+	position *Position         // Nil for a bid without an order.
+	outcome  chan batchOutcome // Capacity 1.
 	// copyCount is the number of requests with the bid that a gateway may have acted on.
 	copyCount atomic.Int32
 
@@ -121,13 +122,18 @@ func (b *batch) getLastError() error {
 }
 
 // sendInBatch queues a bid and waits for a gateway's verdict or the end of ctx.
-func (c *Client) sendInBatch(ctx context.Context, sealed *bid.Sealed) batchOutcome {
-	item := &submission{ctx: ctx, sealed: sealed, outcome: make(chan batchOutcome, 1)}
+func (c *Client) sendInBatch(ctx context.Context, sealed *bid.Sealed, position *Position) batchOutcome {
+	if position != nil {
+		position.waitForPredecessors(ctx)
+	}
+	item := &submission{ctx: ctx, sealed: sealed, position: position, outcome: make(chan batchOutcome, 1)}
 	queue := c.submissions
 	for {
 		select {
 		case queue <- item:
-			queue = nil
+			if queue = nil; position != nil && ctx.Err() == nil {
+				position.markQueued()
+			}
 		case outcome := <-item.outcome:
 			item.batch.leave() // The batch may go on for other bids, after a split.
 			return outcome
@@ -163,9 +169,8 @@ func (s *submission) abandon(ended context.Context) batchOutcome {
 func (c *Client) dispatchBatches(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	sender := &batchSender{client: c, hedges: rate.NewLimiter(hedgedBidsPerSecond, hedgeBurstBids)}
+	sender := &batchSender{client: c, latency: &c.latency, hedges: rate.NewLimiter(hedgedBidsPerSecond, hedgeBurstBids)}
 	sender.firstHedges = rate.NewLimiter(rate.Every(hedgeDelay/2), 1)
-	sender.latency.gateways = map[*endpoint]gatewayLatency{}
 	sender.maxBytes.Store(maxBatchBytes)
 	slots, window := make(chan struct{}, maxActiveBatches), newUploadWindow()
 	for {
@@ -207,7 +212,7 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 // batchSender holds what a client learns from its requests.
 type batchSender struct {
 	client  *Client
-	latency submitLatencies
+	latency *submitLatencies
 	hedges  *rate.Limiter
 	// firstHedges replaces hedges until a gateway has answered.
 	firstHedges *rate.Limiter
@@ -215,13 +220,25 @@ type batchSender struct {
 	maxBytes atomic.Int64
 	// overloadedAt is when a gateway last shed a bid.
 	overloadedAt atomic.Pointer[time.Time]
+	orderWarning sync.Once
 }
 
 // sendBids gives each of items, which belong to b, its outcome.
 func (s *batchSender) sendBids(b *batch, items []*submission) {
-	request, byteCount := &tuvalov1.SubmitBidsRequest{Bids: make([][]byte, len(items)), AcceptReceiptPaths: true}, 0
+	// A repetition keeps the batch's part of the upload window, which its successors would otherwise fill.
+	var retry retryCounter
+	for items = s.sendUntilAnswered(b, items); len(items) > 0; {
+		if items = s.sendUntilAnswered(b, items); len(items) > 0 {
+			wakeup.Sleep(b.ctx, retry.drawNextDelay())
+		}
+	}
+}
+
+// sendUntilAnswered returns those of items that have to be sent again, and gives the others their outcomes.
+func (s *batchSender) sendUntilAnswered(b *batch, items []*submission) (remaining []*submission) {
+	bids, byteCount := make([][]byte, len(items)), 0
 	for index, item := range items {
-		request.Bids[index], byteCount = item.sealed.Bytes(), byteCount+len(item.sealed.Bytes())
+		bids[index], byteCount = item.sealed.Bytes(), byteCount+len(item.sealed.Bytes())
 	}
 	addCopies := func(count int32) {
 		for _, item := range items {
@@ -252,8 +269,12 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 	}
 	// The hedge delay grows with the latency, so that overload is not multiplied.
 	start, answers := time.Now(), &batchAnswers{items: items}
+	orderGateways := s.latency.preferNear
+	if hasOrderedBid(items) {
+		orderGateways = s.latency.preferPinned
+	}
 	plan := callPlan{
-		listNodes:  func() []*endpoint { return s.latency.preferNear(s.client.nodes.listGateways()) },
+		listNodes:  func() []*endpoint { return orderGateways(s.client.nodes.listGateways()) },
 		extraDelay: 2 * s.latency.getMean(),
 		isUpload:   true,
 		allowHedge: func() bool {
@@ -289,6 +310,7 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		}
 		answers.startCopy()
 		requestContext, releaseTransport := context.WithCancel(ctx)
+		request := &tuvalov1.SubmitBidsRequest{Bids: bids, AcceptReceiptPaths: true, Positions: encodePositions(items)}
 		verdicts, err := s.sendRequest(gate.attachTo(requestContext), gateway, request)
 		releaseTransport()
 		gate.finishRequest()
@@ -328,16 +350,20 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 	if answers.hasAnswer() {
 		b.isAnswered.Store(true)
 		for index, item := range items {
+			if outcome := answers.outcomes[index]; isPredecessorMissing(outcome.verdict) {
+				b.lastError.Store(new(fmt.Errorf("%s: %s", outcome.gateway.member.Name, outcome.verdict.GetRefusal().GetMessage())))
+				item.copyCount.Add(-1)
+				item.sealed.AddSentCopies(-1) // The repetition must not be sent once the round is due.
+				remaining = append(remaining, item)
+				continue
+			}
 			answers.outcomes[index].copyCount = int(item.copyCount.Load())
 			item.outcome <- answers.outcomes[index]
 		}
-		return
+		return remaining
 	}
 	if result.hasExposedBid {
-		if items = refuseExposedBids(items); len(items) > 0 {
-			s.sendBids(b, items)
-		}
-		return
+		return refuseExposedBids(items)
 	}
 	if result.isTooLarge {
 		s.maxBytes.Store(min(s.maxBytes.Load(), int64(byteCount/2)))
@@ -346,11 +372,12 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		halves.Go(func() { s.sendBids(b, items[:len(items)/2]) })
 		s.sendBids(b, items[len(items)/2:])
 		halves.Wait()
-		return
+		return nil
 	}
 	for _, item := range items {
 		item.outcome <- batchOutcome{err: err, copyCount: int(item.copyCount.Load())}
 	}
+	return nil
 }
 
 // refuseExposedBids gives each exposed bid of items its outcome, and returns the others.
@@ -377,6 +404,9 @@ func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, reques
 	verdicts := response.Msg.GetVerdicts()
 	if len(verdicts) != len(request.Bids) {
 		return nil, markInvalid(fmt.Errorf("%d verdicts for %d bids", len(verdicts), len(request.Bids)))
+	}
+	if len(request.Positions) > 0 && !response.Msg.GetIsOrdered() {
+		s.warnOfIgnoredPositions()
 	}
 	s.latency.addSample(gateway, time.Since(start))
 	if slices.ContainsFunc(verdicts, isShed) {

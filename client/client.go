@@ -91,6 +91,8 @@ type Client struct {
 	encapsulations   encapsulationCache
 	bidHashes        bidHashCache
 	triggers         triggerTracker
+	cutoffs          cutoffTracker
+	latency          submitLatencies
 	submissions      chan *submission
 	distances        *distanceMeter
 	// getKeyPool starts the threads that compute bid keys, which only the exchange needs.
@@ -130,7 +132,8 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 	}
 	c := &Client{genesis: genesis, options: options, submissions: make(chan *submission, maxQueuedBids)}
 	c.triggers.querying, c.triggers.sendMargin = semaphore.NewWeighted(1), options.getSendMargin()
-	c.schedule.fetching = semaphore.NewWeighted(1)
+	c.schedule.fetching, c.cutoffs.querying = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	c.latency.gateways = map[*endpoint]gatewayLatency{}
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
 	c.getKeyPool = sync.OnceValue(c.startKeyPool)
 	c.keyConnections.requested = make(chan struct{}, 1)

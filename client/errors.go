@@ -35,6 +35,8 @@ var (
 	ErrMarketRetiring = errors.New("market retiring")
 	// ErrRoundShareUsed should not be retried, because retries would use up the trader's reserve for cancellations.
 	ErrRoundShareUsed = errors.New("share of the round used up")
+	// ErrOvertaken refuses a bid of a Sequence whose round already holds a later one.
+	ErrOvertaken = errors.New("overtaken")
 )
 
 var (
@@ -64,11 +66,12 @@ var refusalReasons = map[tuvalov1.RefusalReason]error{
 	tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL:       ErrRoundFull,
 	tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING:  ErrMarketRetiring,
 	tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_SHARE_USED: ErrRoundShareUsed,
+	tuvalov1.RefusalReason_REFUSAL_REASON_OVERTAKEN:        ErrOvertaken,
 }
 
 // RefusalError reports an explicit refusal. The call that returned it has stored nothing.
 type RefusalError struct {
-	// Reason is one of ErrMalformed to ErrRoundShareUsed.
+	// Reason is one of ErrMalformed to ErrOvertaken.
 	Reason  error
 	Message string
 	// LastScheduledRound is set for a round beyond the schedule.
@@ -99,8 +102,9 @@ func (e *RefusalError) GetReasonName() string {
 }
 
 var incompleteRoundReasons = map[tuvalov1.RefusalReason]error{
-	tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED: ErrTooLate,
-	tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_FULL:   ErrRoundFull,
+	tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED:    ErrTooLate,
+	tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_FULL:      ErrRoundFull,
+	tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_OVERTAKEN: ErrOvertaken,
 }
 
 func newRefusalError(refusal *tuvalov1.Refusal) *RefusalError {
@@ -123,7 +127,7 @@ func newRefusalError(refusal *tuvalov1.Refusal) *RefusalError {
 // isFinal reports whether every gateway gives this verdict from now on, so that
 // another copy of the bid that is still in flight cannot be stored either.
 func (e *RefusalError) isFinal() bool {
-	for _, reason := range []error{ErrMalformed, ErrOversized, ErrBadSignature, ErrWrongEpoch, ErrTooLate, ErrIDConflict, ErrRoundFull} {
+	for _, reason := range []error{ErrMalformed, ErrOversized, ErrBadSignature, ErrWrongEpoch, ErrTooLate, ErrIDConflict, ErrRoundFull, ErrOvertaken} {
 		if errors.Is(e.Reason, reason) {
 			return !e.isRoundIncomplete
 		}

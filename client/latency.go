@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,9 +16,11 @@ const resampleInterval = 5 * time.Second
 // region does not add a round trip to another. It is safe for concurrent use.
 type submitLatencies struct {
 	mutex sync.Mutex
-	// mean is a moving average over all gateways.
-	mean     time.Duration
-	gateways map[*endpoint]gatewayLatency
+	// mean is a moving average over all gateways, and deviation that of the samples' distance from it.
+	mean, deviation time.Duration
+	gateways        map[*endpoint]gatewayLatency
+	// pinned gets the ordered bids.
+	pinned atomic.Pointer[endpoint]
 }
 
 type gatewayLatency struct {
@@ -37,6 +40,13 @@ func (l *submitLatencies) getMean() time.Duration {
 	return l.mean
 }
 
+// estimateHighLatency returns a time that few requests exceed, or 0 before the first sample.
+func (l *submitLatencies) estimateHighLatency() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mean + 2*l.deviation
+}
+
 func (l *submitLatencies) addSample(gateway *endpoint, sample time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -51,12 +61,39 @@ func (l *submitLatencies) addSample(gateway *endpoint, sample time.Duration) {
 	}
 	latency.minimum = min(latency.minimum, sample)
 	l.mean = cmp.Or(l.mean, sample)
+	l.deviation += ((sample - l.mean).Abs() - l.deviation) / 16
 	l.mean, l.gateways[gateway] = l.mean+(sample-l.mean)/16, latency
 }
 
 // preferNear puts the healthy gateways of the nearest region first. Bids for a farther one would cross the
 // link between the regions once more, and no admission window limits what a client sends over it.
 func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
+	near, others := splitByDistance(candidates)
+	if len(near) > 0 {
+		index := slices.Index(near, l.chooseGateway(near))
+		near[0], near[index] = near[index], near[0]
+	}
+	return append(near, others...)
+}
+
+// preferPinned is preferNear for ordered bids. A bid whose predecessor is at another gateway waits for that one's commit.
+// So the choice stays while its gateway is near and has pending bids, and all hedges go to the same second one.
+func (l *submitLatencies) preferPinned(candidates []*endpoint) []*endpoint {
+	near, others := splitByDistance(candidates)
+	if len(near) == 0 {
+		return others
+	}
+	pinned := l.pinned.Load()
+	if !slices.Contains(near, pinned) || pinned.pendingBidCount.Load() == 0 {
+		l.pinned.CompareAndSwap(pinned, l.chooseGateway(near))
+	}
+	slices.SortFunc(near, func(a, b *endpoint) int { return cmp.Compare(a.member.Name, b.member.Name) })
+	index := max(slices.Index(near, l.pinned.Load()), 0)
+	return slices.Concat(near[index:], near[:index], others)
+}
+
+// splitByDistance returns the healthy gateways of the nearest region, and the other candidates.
+func splitByDistance(candidates []*endpoint) (near, others []*endpoint) {
 	getRoundTrip := func(gateway *endpoint) time.Duration { return cmp.Or(gateway.getRoundTrip(), attemptTimeout) }
 	lowest := attemptTimeout
 	for _, gateway := range candidates {
@@ -64,7 +101,6 @@ func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
 			lowest = min(lowest, getRoundTrip(gateway))
 		}
 	}
-	var near, others []*endpoint
 	for _, gateway := range candidates {
 		if gateway.isHealthy() && getRoundTrip(gateway) <= lowest+nearMargin {
 			near = append(near, gateway)
@@ -72,11 +108,7 @@ func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
 			others = append(others, gateway)
 		}
 	}
-	if len(near) > 0 {
-		index := slices.Index(near, l.chooseGateway(near))
-		near[0], near[index] = near[index], near[0]
-	}
-	return append(near, others...)
+	return near, others
 }
 
 // chooseGateway returns the gateway with the fewest pending bids among those that are fast, have no sample

@@ -86,6 +86,9 @@ type Progress struct {
 	// CutoffRound is the highest round that takes no more bids. It is ahead of TriggeredRound during the cutoff
 	// margin, and while triggers are overdue.
 	CutoffRound network.Round
+
+	// These are the highest of the gateways that have answered; see NodeStatus.
+	cutoffMargin, neededMargin time.Duration
 }
 
 // maxCutoffWait bounds how long silent gateways delay the progress, which registry nodes give without the cutoff.
@@ -125,7 +128,7 @@ func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration, 
 		mutex sync.Mutex
 		// Only gateways know the cutoff, and the answer with the highest trigger may be a registry node's.
 		cutoff, gatewayTrigger network.Round
-		margin                 time.Duration
+		margin, neededMargin   time.Duration
 		observation            *triggerObservation
 		failed                 = map[*endpoint]bool{}
 		startedAt              = time.Now()
@@ -157,6 +160,7 @@ func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration, 
 		if status.GetCutoffRound() > 0 {
 			gatewayTrigger = max(gatewayTrigger, progress.TriggeredRound)
 			margin = max(margin, time.Duration(status.GetCutoffMarginMs())*time.Millisecond)
+			neededMargin = max(neededMargin, time.Duration(status.GetNeededMarginMs())*time.Millisecond)
 		}
 		cutoff = max(cutoff, min(network.Round(status.GetCutoffRound()), c.genesis.GetMaxRound()))
 		if requiresCutoff && observation == nil && len(status.GetProblems()) > 0 && status.GetRaftState() != "leader" {
@@ -188,6 +192,7 @@ func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration, 
 		cutoff = max(cutoff, c.genesis.GetDueRound(networkTime.Add(margin)))
 	}
 	progress.CutoffRound = max(cutoff, observation.round, c.triggers.getReleasedRound())
+	progress.cutoffMargin, progress.neededMargin = margin, neededMargin
 	return progress, isConclusive, nil
 }
 

@@ -26,13 +26,18 @@ import (
 // the last one may the bid have been stored, by this call or an earlier one.
 // If an earlier call may store it, as for any result of bid.Parse, a refusal whose cause can pass is an unknown outcome.
 func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
+	return c.submitAt(ctx, sealed, nil)
+}
+
+// submitAt is Submit for a bid whose position may be set.
+func (c *Client) submitAt(ctx context.Context, sealed *bid.Sealed, position *Position) (*proof.Receipt, error) {
 	tracked := sealed
 	if !sealed.HasDueCheck() {
 		tracked = c.MarkUnsent(sealed)
 		tracked.AddWrittenCopies(1) // An earlier process may have sent it.
 	}
 	sealed.AddPendingSubmissions(1)
-	receipt, err := c.submitUnlessExposed(ctx, tracked)
+	receipt, err := c.submitUnlessExposed(ctx, tracked, position)
 	if refusal, isRefused := errors.AsType[*RefusalError](err); isRefused && refusal.isExposure && tracked.HasWrittenCopies() {
 		receipt, err = c.resubmitIfIncluded(ctx, tracked)
 	}
@@ -91,7 +96,7 @@ func (c *Client) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*p
 		return nil, &RefusalError{Reason: ErrTooLate, Message: fmt.Sprintf("round %d has closed without this bid; it was not sent after its trigger time", sealed.Round)}
 	}
 	sealed.AddSentCopies(1)
-	receipt, err := c.submitUnlessExposed(ctx, sealed)
+	receipt, err := c.submitUnlessExposed(ctx, sealed, nil)
 	if _, isUnknown := errors.AsType[*UnknownOutcomeError](err); err != nil && !isUnknown {
 		// The cause is flattened to text, because a refusal and ErrNotSent would deny that the bid is stored.
 		err = &UnknownOutcomeError{Bid: sealed, Cause: errors.New("its round holds it, but no gateway gave the receipt: " + err.Error())}
@@ -99,7 +104,7 @@ func (c *Client) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*p
 	return receipt, err
 }
 
-func (c *Client) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
+func (c *Client) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed, position *Position) (*proof.Receipt, error) {
 	if sealed.IsUnsent() {
 		isDue, err := false, c.refreshObservation(ctx)
 		if err == nil {
@@ -121,7 +126,7 @@ func (c *Client) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed) (*
 		unansweredCount int
 	)
 	for {
-		outcome := c.sendInBatch(ctx, sealed)
+		outcome := c.sendInBatch(ctx, sealed, position)
 		if outcome.isExposed {
 			refusal := newExposureError(sealed)
 			if outcome.lastError != nil {

@@ -64,6 +64,8 @@ type Receipt struct {
 	Path ReceiptPath `json:"path,omitempty"`
 	// TriggerTime is that of Round in RFC 3339, which the CLI adds for the reader. Verify checks it if it is set.
 	TriggerTime string `json:"trigger_time,omitempty"`
+	// ClientID is the trader's own name for the bid, which "bid stream" adds. Nobody signs it.
+	ClientID string `json:"client_id,omitempty"`
 }
 
 func checkTriggerTime(genesis *network.Genesis, round network.Round, text string) error {

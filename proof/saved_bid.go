@@ -49,6 +49,7 @@ type savedFields struct {
 	Error        *string        `json:"error"`
 	Reason       *string        `json:"reason"`
 	Line         *uint64        `json:"line"`
+	ClientID     *string        `json:"client_id"`
 	// hasIncompleteRounds is set for the verdicts of a response that warns of marked rounds.
 	hasIncompleteRounds bool
 }
@@ -211,6 +212,7 @@ func (s *savedFields) listUnsignedFields() (names []string) {
 	}{
 		{"closed_round", s.ClosedRound != nil}, {"expired_round", s.ExpiredRound != nil}, {"refusal", s.Refusal != nil},
 		{"error", s.Error != nil}, {"reason", s.Reason != nil}, {"line", s.Line != nil}, {"incomplete_rounds", s.hasIncompleteRounds},
+		{"client_id", s.ClientID != nil || (s.Receipt != nil && s.Receipt.ClientID != "")},
 	} {
 		if field.isSet {
 			names = append(names, field.name)

@@ -38,12 +38,12 @@ func addKeepSealedFlag(command *cobra.Command) *bool {
 
 func newBidCommand() *cobra.Command {
 	return newGroup("bid", "Seal, submit and trace bids", newBidSubmitCommand(), newBidStreamCommand(), newBidSealCommand(),
-		newBidSendCommand(), newBidLookupCommand(), newBidCheckCommand(), newBidInclusionCommand())
+		newBidSendCommand(), newBidLookupCommand(), newBidListCommand(), newBidCheckCommand(), newBidInclusionCommand())
 }
 
 // attachSealing makes command seal its standard input and pass the bid to use.
 func attachSealing(command *cobra.Command, use func(*session, *bid.Sealed) error) *cobra.Command {
-	round := command.Flags().String("round", "", "seal to round `N`, or to +N, where +1 is the first round that still takes bids")
+	round := command.Flags().String("round", "", "seal to round `N`; to +N, where +1 is the first round that still takes bids; or to next, the first that the bid can still reach")
 	selectRound := addAtFlag(command)
 	var payload []byte
 	var selected string
@@ -102,11 +102,15 @@ func submitBid(s *session, sealed *bid.Sealed, keepsSealed bool) error {
 	return printReceipt(s, newReceiptOutput(s.genesis, receipt, sealed, keepsSealed))
 }
 
-func printReceipt(s *session, receipt receiptOutput) error {
+func writeReceipt(s *session, receipt receiptOutput) error {
 	triggerTime := s.genesis.GetTriggerTime(receipt.Round)
-	err := printResult(s.command, receipt,
+	return printResult(s.command, receipt,
 		"bid %s is stored for round %d (epoch %d), due at %s", receipt.BidID, receipt.Round, receipt.Epoch, formatTime(triggerTime))
-	if err != nil {
+}
+
+// printReceipt is writeReceipt for the one bid of a command.
+func printReceipt(s *session, receipt receiptOutput) error {
+	if err := writeReceipt(s, receipt); err != nil {
 		return unknownOutcomeError{fmt.Errorf("bid %s is stored for round %d, but its receipt was not written: %w\nget it with: %s",
 			receipt.BidID, receipt.Round, err, s.formatLookupCommand(receipt.BidID.String()))}
 	}

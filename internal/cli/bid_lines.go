@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -23,10 +25,11 @@ var (
 
 // bidLine is one input line of "bid stream".
 type bidLine struct {
-	number  int
-	round   roundSelector
-	payload []byte
-	// err wraps errBadLine. Only number is set with it.
+	number   int
+	clientID string
+	round    roundSelector
+	payload  []byte
+	// err wraps errBadLine. Only number and clientID are set with it.
 	err error
 }
 
@@ -57,7 +60,7 @@ func readBidLines(input io.Reader, handle func(bidLine) error) error {
 		case len(text) == 0:
 			line.err = errBlankLine
 		default:
-			line.round, line.payload, err = parseBidLine(text)
+			line.clientID, line.round, line.payload, err = parseBidLine(text)
 			line.err = markBadLine(err)
 		}
 		if err := handle(line); err != nil {
@@ -67,28 +70,37 @@ func readBidLines(input io.Reader, handle func(bidLine) error) error {
 	return nil
 }
 
-func parseBidLine(text []byte) (round roundSelector, payload []byte, err error) {
+// parseBidLine returns a valid clientID also with an error in another field.
+func parseBidLine(text []byte) (clientID string, round roundSelector, payload []byte, err error) {
 	var fields struct {
-		Round   json.RawMessage `json:"round"`
-		Payload *string         `json:"payload"`
+		ClientID *string         `json:"client_id"`
+		Round    json.RawMessage `json:"round"`
+		Payload  *string         `json:"payload"`
 	}
-	const expected = `expected {"round": 17 or "+5", "payload": "HEX"}`
+	const expected = `expected {"round": 17, "+5" or "next", "payload": "HEX"}, and optionally "client_id": "TEXT"`
 	if err := network.DecodeJSON(text, &fields); err != nil {
-		return roundSelector{}, nil, fmt.Errorf("%s: %w", expected, err)
-	} else if fields.Round == nil || fields.Payload == nil {
-		return roundSelector{}, nil, errors.New(expected + ": a field is missing")
+		return "", roundSelector{}, nil, fmt.Errorf("%s: %w", expected, err)
+	}
+	if fields.ClientID != nil {
+		// The decoder turns all invalid UTF-8 into one character, which would make different IDs equal.
+		if clientID = *fields.ClientID; clientID == "" || strings.ContainsRune(clientID, utf8.RuneError) {
+			return "", roundSelector{}, nil, errors.New("client_id is empty or not valid UTF-8")
+		}
+	}
+	if fields.Round == nil || fields.Payload == nil {
+		return clientID, roundSelector{}, nil, errors.New(expected + ": a field is missing")
 	}
 	var roundText string
 	if fields.Round[0] != '"' || json.Unmarshal(fields.Round, &roundText) != nil {
 		roundText = string(fields.Round)
 	}
 	if round, err = parseRoundSelector(roundText); err != nil {
-		return roundSelector{}, nil, err
+		return clientID, roundSelector{}, nil, err
 	} else if round.latest {
-		return roundSelector{}, nil, errors.New(`round "latest" is already released`)
+		return clientID, roundSelector{}, nil, errors.New(`round "latest" is already released`)
 	}
 	if payload, err = hex.DecodeString(*fields.Payload); err != nil {
-		return roundSelector{}, nil, fmt.Errorf("payload is not hexadecimal: %w", err)
+		return clientID, roundSelector{}, nil, fmt.Errorf("payload is not hexadecimal: %w", err)
 	}
-	return round, payload, nil
+	return clientID, round, payload, nil
 }

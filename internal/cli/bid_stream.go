@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,21 +13,16 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
+	bidsession "github.com/tuvalo-exchange/tuvalo/client/session"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-const (
-	// maxPendingLines carries 50,000 bids a second at the 160 ms that an acknowledgement takes across regions.
-	maxPendingLines = 8192
-	// maxProgressAge is how old the current round may be from which +N counts. Lines within that time share one query.
-	maxProgressAge = 50 * time.Millisecond
-)
-
 // failureOutput is the line of "bid stream" for a bid without a receipt.
 type failureOutput struct {
-	Line  int    `json:"line"`
-	Error string `json:"error"`
+	ClientID string `json:"client_id,omitempty"`
+	Line     int    `json:"line"`
+	Error    string `json:"error"`
 	// Reason is the name of a refusal, or one of the constants below.
 	Reason string `json:"reason"`
 	// These identify a bid whose outcome is unknown, for "bid send" and "bid check".
@@ -36,22 +32,38 @@ type failureOutput struct {
 }
 
 const (
-	reasonBadLine = "bad_line"
-	reasonNotSent = "not_sent"
-	reasonUnknown = "unknown"
+	reasonBadLine          = "bad_line"
+	reasonClientIDConflict = "client_id_conflict"
+	reasonNotSent          = "not_sent"
+	reasonUnknown          = "unknown"
 )
 
 func newBidStreamCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "stream", Short: "Seal and submit a bid for each line of standard input", Args: cobra.NoArgs,
-		Long: "Reads lines of {\"round\": 17 or \"+5\", \"payload\": HEX}, and prints one line of JSON for each, in order: the receipt,\n" +
-			"or an object with \"error\" and \"reason\". It submits up to 8,192 bids at a time, so to order two bids, wait for the\n" +
-			"first receipt. The exit status is 3 if any outcome is unknown, and otherwise 1 if any line that is not blank has no receipt.",
-		Example: `  echo '{"round": "+5", "payload": "31323530"}' | tuvalo bid stream --network network.json --key trader.key`,
+		Long: "Reads lines of {\"round\": 17, \"+5\" or \"next\", \"payload\": HEX}, and prints one line of JSON for each, in order: the receipt,\n" +
+			"or an object with \"error\" and \"reason\". Up to 8,192 bids are under way at once, and enter each round in the order of their lines.\n" +
+			"A line may have a \"client_id\", which its answer repeats. A repeated ID makes no second bid, with --journal also after a crash.\n" +
+			"The exit status is 3 if any outcome is unknown, and otherwise 1 if any line that is not blank has no receipt.",
+		Example: `  echo '{"client_id": "order-1", "round": "next", "payload": "31323530"}' |` + "\n" +
+			"    tuvalo bid stream --journal journal --network network.json --key trader.key",
 	}
 	keepsSealed := addKeepSealedFlag(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "give up on each bid after this time")
+	var options bidsession.Options
+	command.Flags().StringVar(&options.JournalDirectory, "journal", "", "sync each bid to `DIR` before sending it, so that client IDs and the order survive a crash")
+	command.Flags().IntVar(&options.RetainedBids, "retained-bids", bidsession.DefaultRetainedBids, "remember the client IDs of the latest `N` bids; an older one makes a new bid")
 	return attachSession(command, sessionFlags{key: traderKey, timeout: noTimeout, sendsBids: true}, func(s *session, _ []string) error {
+		if command.Flags().Changed("journal") && options.JournalDirectory == "" {
+			return errors.New("--journal is empty, expected a directory")
+		} else if options.RetainedBids < 1 {
+			return fmt.Errorf("--retained-bids is %d, expected at least 1", options.RetainedBids)
+		}
+		bids, err := bidsession.Open(s.client, s.key, options)
+		if err != nil {
+			return err
+		}
+		defer bids.Close()
 		if err := endTornLine(command.OutOrStdout()); err != nil {
 			return err
 		}
@@ -60,12 +72,16 @@ func newBidStreamCommand() *cobra.Command {
 		answers := &answerWriter{output: command.OutOrStdout(), endInput: endInput}
 		command.SetOut(answers)
 		output := bufferOutput(command)
-		stream := &bidStream{session: s, bidTimeout: *timeout, keepsSealed: *keepsSealed, answers: answers}
-		err := runInOrder(inputContext, output, maxPendingLines, func(ctx context.Context, start startFunc) error {
+		stream := &bidStream{session: s, bids: bids, bidTimeout: *timeout, keepsSealed: *keepsSealed, answers: answers}
+		err = runInOrder(inputContext, output, bidsession.MaxPendingBids, func(ctx context.Context, start startFunc) error {
 			return readBidLines(newCancellableReader(ctx, command.InOrStdin()), func(line bidLine) error {
-				// Rounds are resolved in order, so that the same +N never selects an earlier round for a later line.
-				round, err := stream.resolveLineRound(ctx, line)
-				return start(func() printFunc { return stream.submitLine(line, round, err) })
+				// A line is submitted only once its answer will be printed, and before the next line.
+				waits := make(chan func() printFunc, 1)
+				err := start(func() printFunc { return (<-waits)() })
+				if err == nil {
+					waits <- stream.submitLine(line)
+				}
+				return err
 			})
 		})
 		if answers.err != nil {
@@ -77,13 +93,9 @@ func newBidStreamCommand() *cobra.Command {
 
 type bidStream struct {
 	*session
+	bids        *bidsession.Session
 	bidTimeout  time.Duration
 	keepsSealed bool
-
-	// Only resolveLineRound uses these: the result of the latest query for +1, and when it arrived.
-	nextRound    network.Round
-	nextRoundErr error
-	queriedAt    time.Time
 
 	// Only the results use these.
 	lineCount, failedCount int
@@ -94,54 +106,56 @@ type bidStream struct {
 	reportedErr error
 }
 
-func (s *bidStream) resolveLineRound(ctx context.Context, line bidLine) (network.Round, error) {
+func (s *bidStream) selectRound(selector roundSelector) (bidsession.RoundSelector, error) {
 	switch {
-	case line.err != nil:
-		return 0, line.err
-	case line.round.instant != nil:
-		round, err := s.client.FindRoundAt(*line.round.instant)
-		return round, markBadLine(err)
-	case line.round.number == 0 || line.round.number > uint64(s.genesis.GetMaxRound()):
-		return 0, markBadLine(s.genesis.CheckRound(network.Round(line.round.number)))
-	case !line.round.relative:
-		return network.Round(line.round.number), nil
+	case selector.next:
+		return bidsession.SelectNextRound(), nil
+	case selector.relative:
+		return bidsession.SelectRoundAfter(selector.number), nil
+	case selector.instant != nil:
+		round, err := s.client.FindRoundAt(*selector.instant)
+		return bidsession.SelectRound(round), markBadLine(err)
 	}
-	if time.Since(s.queriedAt) > min(maxProgressAge, s.genesis.GetPeriod()/4) {
-		ctx, cancel := withTimeout(ctx, s.bidTimeout)
-		defer cancel()
-		s.nextRound, s.nextRoundErr = s.client.FindRoundAfter(ctx, 1)
-		s.queriedAt = time.Now()
-	}
-	return s.nextRound + network.Round(line.round.number-1), s.nextRoundErr
+	return bidsession.SelectRound(network.Round(selector.number)), nil
 }
 
-// submitLine submits the bid of line to round, unless err is set.
-func (s *bidStream) submitLine(line bidLine, round network.Round, err error) printFunc {
+// submitLine adds the bid of line to the session's order, and returns the task that waits for its answer.
+func (s *bidStream) submitLine(line bidLine) func() printFunc {
+	round, err := s.selectRound(line.round)
+	if err := cmp.Or(line.err, err); err != nil {
+		return func() printFunc { return s.prepareAnswer(line, bidsession.Result{}, err) }
+	}
 	// A signal ends the input, but a bid that is under way still gets its verdict.
 	ctx, cancel := withTimeout(context.WithoutCancel(s.ctx), s.bidTimeout)
-	defer cancel()
-	var sealed *bid.Sealed
-	var receipt *proof.Receipt
-	if err == nil {
-		sealed, err = s.client.Seal(ctx, s.key, round, line.payload)
+	pending := s.bids.Submit(ctx, bidsession.Bid{ClientID: line.clientID, Round: round, Payload: line.payload})
+	return func() printFunc {
+		defer cancel()
+		result, err := pending.Wait()
+		if errors.Is(err, bidsession.ErrJournalFailed) {
+			s.answers.endInput()
+		}
+		return s.prepareAnswer(line, result, err)
 	}
-	if err == nil {
-		receipt, err = s.client.Submit(ctx, sealed)
-	}
+}
+
+func (s *bidStream) prepareAnswer(line bidLine, result bidsession.Result, err error) printFunc {
 	var output any
+	var pending pendingAnswer
 	if err == nil {
-		output = newReceiptOutput(s.genesis, receipt, sealed, s.keepsSealed)
+		receipt := newReceiptOutput(s.genesis, result.Receipt, result.Sealed, s.keepsSealed && result.Sealed != nil)
+		receipt.ClientID = line.clientID
+		output, pending = receipt, pendingAnswer{lineNumber: line.number, bidID: receipt.BidID, round: receipt.Round, isStored: true}
 	} else {
-		output = newFailureOutput(line.number, err)
+		failure := newFailureOutput(line.number, err)
+		if failure.ClientID = line.clientID; failure.Reason == reasonUnknown {
+			pending = pendingAnswer{lineNumber: line.number, bidID: failure.BidID, round: failure.Round}
+		}
+		output = failure
 	}
 	encoded, encodeErr := json.Marshal(output)
 	return func() error {
 		s.countResult(line.number, err)
-		var pending pendingAnswer
-		if err == nil || errors.As(err, new(*client.UnknownOutcomeError)) {
-			pending = pendingAnswer{lineNumber: line.number, bidID: sealed.ID, round: round, isStored: err == nil}
-			s.mayHaveStored = true
-		}
+		s.mayHaveStored = s.mayHaveStored || pending.lineNumber > 0
 		s.answers.addAnswer(pending, len(encoded)+1)
 		_, writeErr := s.command.OutOrStdout().Write(append(encoded, '\n'))
 		return errors.Join(encodeErr, writeErr)
@@ -210,8 +224,10 @@ func newFailureOutput(lineNumber int, err error) failureOutput {
 		output.Reason, output.BidID, output.Round, output.Sealed = reasonUnknown, unknown.Bid.ID, unknown.Bid.Round, unknown.Bid.Bytes()
 	} else if refusal, isRefusal := errors.AsType[*client.RefusalError](err); isRefusal {
 		output.Reason = refusal.GetReasonName()
-	} else if errors.Is(err, errBadLine) {
+	} else if errors.Is(err, errBadLine) || errors.Is(err, bidsession.ErrInvalidBid) {
 		output.Reason = reasonBadLine
+	} else if errors.Is(err, bidsession.ErrClientIDConflict) {
+		output.Reason = reasonClientIDConflict
 	}
 	return output
 }

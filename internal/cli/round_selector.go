@@ -13,20 +13,24 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// roundSelector is a round as a user types it: N, +N, latest or an RFC 3339 time.
+// roundSelector is a round as a user types it: N, +N, next, latest or an RFC 3339 time.
 type roundSelector struct {
 	number   uint64
 	relative bool
+	next     bool
 	latest   bool
 	instant  *time.Time
 }
 
-func (r roundSelector) dependsOnNow() bool { return r.latest || r.relative }
+func (r roundSelector) dependsOnNow() bool { return r.latest || r.next || r.relative }
 
 func parseRoundSelector(text string) (selector roundSelector, err error) {
 	text = strings.TrimSpace(text)
 	if strings.EqualFold(text, "latest") {
 		return roundSelector{latest: true}, nil
+	}
+	if strings.EqualFold(text, "next") {
+		return roundSelector{next: true}, nil
 	}
 	if strings.Contains(text, ":") {
 		instant, err := parseTime(text)
@@ -37,7 +41,7 @@ func parseRoundSelector(text string) (selector roundSelector, err error) {
 	if errors.Is(err, strconv.ErrRange) {
 		return selector, fmt.Errorf("round %q is outside the valid range", text)
 	} else if err != nil {
-		return selector, fmt.Errorf("round %q is not N, +N, latest or an RFC 3339 time", text)
+		return selector, fmt.Errorf("round %q is not N, +N, next, latest or an RFC 3339 time", text)
 	}
 	return roundSelector{number: number, relative: relative}, nil
 }
@@ -74,6 +78,8 @@ func (s *session) resolveSelector(
 	case selector.latest:
 		release, err := s.client.GetLatestRelease(ctx)
 		return release.Round, err
+	case selector.next:
+		return s.client.FindNextRound(ctx, 0)
 	case selector.instant != nil:
 		return s.client.FindRoundAt(*selector.instant)
 	case selector.relative:

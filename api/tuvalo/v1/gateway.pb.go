@@ -95,14 +95,19 @@ const (
 	RefusalReason_REFUSAL_REASON_ROUND_FULL   RefusalReason = 10
 	// The round's bids are past their retention, so whether this bid was among them is no longer known.
 	RefusalReason_REFUSAL_REASON_EXPIRED RefusalReason = 11
-	// These replace TOO_LATE and ROUND_FULL for a round that a recovery has marked as incomplete. This request has not stored the bid.
+	// These replace TOO_LATE, ROUND_FULL and OVERTAKEN for a round that a recovery has marked as incomplete. This request has not stored the bid.
 	// But an earlier copy may have been stored and lost: the exchange may have opened it, and another recovery may restore it.
-	RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED RefusalReason = 110
-	RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_FULL   RefusalReason = 111
+	RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED    RefusalReason = 110
+	RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_FULL      RefusalReason = 111
+	RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_OVERTAKEN RefusalReason = 102
 	// The market admits no new bids.
 	RefusalReason_REFUSAL_REASON_MARKET_RETIRING RefusalReason = 50
 	// The trader has used up its share of the round. Do not retry: the small reserve that remains is for cancellations.
 	RefusalReason_REFUSAL_REASON_ROUND_SHARE_USED RefusalReason = 90
+	// The bid's predecessor has not arrived in time. Repeat the bid.
+	RefusalReason_REFUSAL_REASON_PREDECESSOR_MISSING RefusalReason = 100
+	// The round already holds a later bid of the session.
+	RefusalReason_REFUSAL_REASON_OVERTAKEN RefusalReason = 101
 )
 
 // Enum value maps for RefusalReason.
@@ -122,26 +127,32 @@ var (
 		11:  "REFUSAL_REASON_EXPIRED",
 		110: "REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED",
 		111: "REFUSAL_REASON_INCOMPLETE_ROUND_FULL",
+		102: "REFUSAL_REASON_INCOMPLETE_ROUND_OVERTAKEN",
 		50:  "REFUSAL_REASON_MARKET_RETIRING",
 		90:  "REFUSAL_REASON_ROUND_SHARE_USED",
+		100: "REFUSAL_REASON_PREDECESSOR_MISSING",
+		101: "REFUSAL_REASON_OVERTAKEN",
 	}
 	RefusalReason_value = map[string]int32{
-		"REFUSAL_REASON_UNSPECIFIED":             0,
-		"REFUSAL_REASON_MALFORMED":               1,
-		"REFUSAL_REASON_OVERSIZED":               2,
-		"REFUSAL_REASON_BAD_SIGNATURE":           3,
-		"REFUSAL_REASON_NOT_ENROLLED":            4,
-		"REFUSAL_REASON_UNSCHEDULED":             5,
-		"REFUSAL_REASON_WRONG_EPOCH":             6,
-		"REFUSAL_REASON_TOO_LATE":                7,
-		"REFUSAL_REASON_ID_CONFLICT":             8,
-		"REFUSAL_REASON_RATE_LIMITED":            9,
-		"REFUSAL_REASON_ROUND_FULL":              10,
-		"REFUSAL_REASON_EXPIRED":                 11,
-		"REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED": 110,
-		"REFUSAL_REASON_INCOMPLETE_ROUND_FULL":   111,
-		"REFUSAL_REASON_MARKET_RETIRING":         50,
-		"REFUSAL_REASON_ROUND_SHARE_USED":        90,
+		"REFUSAL_REASON_UNSPECIFIED":                0,
+		"REFUSAL_REASON_MALFORMED":                  1,
+		"REFUSAL_REASON_OVERSIZED":                  2,
+		"REFUSAL_REASON_BAD_SIGNATURE":              3,
+		"REFUSAL_REASON_NOT_ENROLLED":               4,
+		"REFUSAL_REASON_UNSCHEDULED":                5,
+		"REFUSAL_REASON_WRONG_EPOCH":                6,
+		"REFUSAL_REASON_TOO_LATE":                   7,
+		"REFUSAL_REASON_ID_CONFLICT":                8,
+		"REFUSAL_REASON_RATE_LIMITED":               9,
+		"REFUSAL_REASON_ROUND_FULL":                 10,
+		"REFUSAL_REASON_EXPIRED":                    11,
+		"REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED":    110,
+		"REFUSAL_REASON_INCOMPLETE_ROUND_FULL":      111,
+		"REFUSAL_REASON_INCOMPLETE_ROUND_OVERTAKEN": 102,
+		"REFUSAL_REASON_MARKET_RETIRING":            50,
+		"REFUSAL_REASON_ROUND_SHARE_USED":           90,
+		"REFUSAL_REASON_PREDECESSOR_MISSING":        100,
+		"REFUSAL_REASON_OVERTAKEN":                  101,
 	}
 )
 
@@ -178,8 +189,10 @@ type SubmitBidsRequest struct {
 	Bids [][]byte `protobuf:"bytes,1,rep,name=bids,proto3" json:"bids,omitempty"`
 	// Lets the gateway sign the receipts of this request together, which is cheaper for both sides.
 	AcceptReceiptPaths bool `protobuf:"varint,2,opt,name=accept_receipt_paths,json=acceptReceiptPaths,proto3" json:"accept_receipt_paths,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Empty, or one for each bid.
+	Positions     []*BidPosition `protobuf:"bytes,100,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitBidsRequest) Reset() {
@@ -226,19 +239,92 @@ func (x *SubmitBidsRequest) GetAcceptReceiptPaths() bool {
 	return false
 }
 
+func (x *SubmitBidsRequest) GetPositions() []*BidPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+// Orders a bid among those of its trader that have the same session and round, across requests and gateways.
+type BidPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and known only to the trader and the gateways.
+	SessionId uint64 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// The stored bids' numbers ascend in the round's order. 0 leaves the bid unordered.
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The highest lower number whose bid still awaits its verdict, or 0. The bid waits until that one is stored or refused.
+	Predecessor   uint64 `protobuf:"varint,3,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BidPosition) Reset() {
+	*x = BidPosition{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BidPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BidPosition) ProtoMessage() {}
+
+func (x *BidPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BidPosition.ProtoReflect.Descriptor instead.
+func (*BidPosition) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BidPosition) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *BidPosition) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *BidPosition) GetPredecessor() uint64 {
+	if x != nil {
+		return x.Predecessor
+	}
+	return 0
+}
+
 type SubmitBidsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One verdict per bid, in the order of the request.
 	Verdicts []*Verdict `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The rounds of these receipts that a recovery has marked as incomplete. The bids are stored, but the exchange may void the round.
 	IncompleteRounds []uint64 `protobuf:"varint,40,rep,packed,name=incomplete_rounds,json=incompleteRounds,proto3" json:"incomplete_rounds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The request's positions were enforced. They are ignored until all gateways of the market support them.
+	IsOrdered     bool `protobuf:"varint,100,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitBidsResponse) Reset() {
 	*x = SubmitBidsResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[1]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +336,7 @@ func (x *SubmitBidsResponse) String() string {
 func (*SubmitBidsResponse) ProtoMessage() {}
 
 func (x *SubmitBidsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[1]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +349,7 @@ func (x *SubmitBidsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBidsResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBidsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{1}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SubmitBidsResponse) GetVerdicts() []*Verdict {
@@ -280,6 +366,13 @@ func (x *SubmitBidsResponse) GetIncompleteRounds() []uint64 {
 	return nil
 }
 
+func (x *SubmitBidsResponse) GetIsOrdered() bool {
+	if x != nil {
+		return x.IsOrdered
+	}
+	return false
+}
+
 type Verdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Outcome:
@@ -293,7 +386,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[2]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +398,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[2]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +411,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Verdict) GetOutcome() isVerdict_Outcome {
@@ -382,7 +475,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[3]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +487,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[3]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +500,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Receipt) GetRound() uint64 {
@@ -487,7 +580,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +592,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +605,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Refusal) GetReason() RefusalReason {
@@ -555,7 +648,7 @@ type LookupBidRequest struct {
 
 func (x *LookupBidRequest) Reset() {
 	*x = LookupBidRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +660,7 @@ func (x *LookupBidRequest) String() string {
 func (*LookupBidRequest) ProtoMessage() {}
 
 func (x *LookupBidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +673,7 @@ func (x *LookupBidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupBidRequest.ProtoReflect.Descriptor instead.
 func (*LookupBidRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookupBidRequest) GetTrader() []byte {
@@ -618,7 +711,7 @@ type LookupBidResponse struct {
 
 func (x *LookupBidResponse) Reset() {
 	*x = LookupBidResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +723,7 @@ func (x *LookupBidResponse) String() string {
 func (*LookupBidResponse) ProtoMessage() {}
 
 func (x *LookupBidResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +736,7 @@ func (x *LookupBidResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupBidResponse.ProtoReflect.Descriptor instead.
 func (*LookupBidResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookupBidResponse) GetReceipt() *Receipt {
@@ -667,6 +760,174 @@ func (x *LookupBidResponse) GetExpiredRound() uint64 {
 	return 0
 }
 
+type ListBidsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Trader []byte                 `protobuf:"bytes,1,opt,name=trader,proto3" json:"trader,omitempty"`
+	// The page starts at this index in this round's order. The index counts the bids of all traders.
+	FirstRound uint64 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	FirstIndex uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The trader's signature on the list digest, which covers the start of the page.
+	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Lists only closed rounds, and waits until `first_round` is one.
+	WaitForClose  bool `protobuf:"varint,5,opt,name=wait_for_close,json=waitForClose,proto3" json:"wait_for_close,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBidsRequest) Reset() {
+	*x = ListBidsRequest{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBidsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBidsRequest) ProtoMessage() {}
+
+func (x *ListBidsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBidsRequest.ProtoReflect.Descriptor instead.
+func (*ListBidsRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListBidsRequest) GetTrader() []byte {
+	if x != nil {
+		return x.Trader
+	}
+	return nil
+}
+
+func (x *ListBidsRequest) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *ListBidsRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *ListBidsRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *ListBidsRequest) GetWaitForClose() bool {
+	if x != nil {
+		return x.WaitForClose
+	}
+	return false
+}
+
+type ListBidsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024, by round and then in the round's order. A page that is not the last may be empty too.
+	Receipts []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// The start of the next page.
+	NextRound uint64 `protobuf:"varint,2,opt,name=next_round,json=nextRound,proto3" json:"next_round,omitempty"`
+	NextIndex uint64 `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// No later bid was stored when the request arrived. Never set with `wait_for_close`.
+	IsLastPage bool `protobuf:"varint,4,opt,name=is_last_page,json=isLastPage,proto3" json:"is_last_page,omitempty"`
+	// The bids of rounds up to this one are past their retention, so the page starts after it.
+	ExpiredRound uint64 `protobuf:"varint,5,opt,name=expired_round,json=expiredRound,proto3" json:"expired_round,omitempty"`
+	// The rounds from `first_round` to before `next_round` that may lack acknowledged bids.
+	IncompleteRounds []*IncompleteRounds `protobuf:"bytes,6,rep,name=incomplete_rounds,json=incompleteRounds,proto3" json:"incomplete_rounds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ListBidsResponse) Reset() {
+	*x = ListBidsResponse{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBidsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBidsResponse) ProtoMessage() {}
+
+func (x *ListBidsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBidsResponse.ProtoReflect.Descriptor instead.
+func (*ListBidsResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListBidsResponse) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *ListBidsResponse) GetNextRound() uint64 {
+	if x != nil {
+		return x.NextRound
+	}
+	return 0
+}
+
+func (x *ListBidsResponse) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *ListBidsResponse) GetIsLastPage() bool {
+	if x != nil {
+		return x.IsLastPage
+	}
+	return false
+}
+
+func (x *ListBidsResponse) GetExpiredRound() uint64 {
+	if x != nil {
+		return x.ExpiredRound
+	}
+	return 0
+}
+
+func (x *ListBidsResponse) GetIncompleteRounds() []*IncompleteRounds {
+	if x != nil {
+		return x.IncompleteRounds
+	}
+	return nil
+}
+
 // A gateway's signed statement of a closed round's bid set.
 type BidRoot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -686,7 +947,7 @@ type BidRoot struct {
 
 func (x *BidRoot) Reset() {
 	*x = BidRoot{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +959,7 @@ func (x *BidRoot) String() string {
 func (*BidRoot) ProtoMessage() {}
 
 func (x *BidRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +972,7 @@ func (x *BidRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidRoot.ProtoReflect.Descriptor instead.
 func (*BidRoot) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BidRoot) GetRound() uint64 {
@@ -772,7 +1033,7 @@ type GetBidRootRequest struct {
 
 func (x *GetBidRootRequest) Reset() {
 	*x = GetBidRootRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +1045,7 @@ func (x *GetBidRootRequest) String() string {
 func (*GetBidRootRequest) ProtoMessage() {}
 
 func (x *GetBidRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1058,7 @@ func (x *GetBidRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidRootRequest.ProtoReflect.Descriptor instead.
 func (*GetBidRootRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetBidRootRequest) GetRound() uint64 {
@@ -816,7 +1077,7 @@ type GetBidRootResponse struct {
 
 func (x *GetBidRootResponse) Reset() {
 	*x = GetBidRootResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1089,7 @@ func (x *GetBidRootResponse) String() string {
 func (*GetBidRootResponse) ProtoMessage() {}
 
 func (x *GetBidRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1102,7 @@ func (x *GetBidRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidRootResponse.ProtoReflect.Descriptor instead.
 func (*GetBidRootResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetBidRootResponse) GetRoot() *BidRoot {
@@ -861,7 +1122,7 @@ type GetBidHashesRequest struct {
 
 func (x *GetBidHashesRequest) Reset() {
 	*x = GetBidHashesRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1134,7 @@ func (x *GetBidHashesRequest) String() string {
 func (*GetBidHashesRequest) ProtoMessage() {}
 
 func (x *GetBidHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1147,7 @@ func (x *GetBidHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidHashesRequest.ProtoReflect.Descriptor instead.
 func (*GetBidHashesRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBidHashesRequest) GetRound() uint64 {
@@ -913,7 +1174,7 @@ type GetBidHashesResponse struct {
 
 func (x *GetBidHashesResponse) Reset() {
 	*x = GetBidHashesResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1186,7 @@ func (x *GetBidHashesResponse) String() string {
 func (*GetBidHashesResponse) ProtoMessage() {}
 
 func (x *GetBidHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1199,7 @@ func (x *GetBidHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidHashesResponse.ProtoReflect.Descriptor instead.
 func (*GetBidHashesResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetBidHashesResponse) GetBidHashes() [][]byte {
@@ -959,7 +1220,7 @@ type MerkleLeaf struct {
 
 func (x *MerkleLeaf) Reset() {
 	*x = MerkleLeaf{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1232,7 @@ func (x *MerkleLeaf) String() string {
 func (*MerkleLeaf) ProtoMessage() {}
 
 func (x *MerkleLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1245,7 @@ func (x *MerkleLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerkleLeaf.ProtoReflect.Descriptor instead.
 func (*MerkleLeaf) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MerkleLeaf) GetIndex() uint64 {
@@ -1020,7 +1281,7 @@ type GetInclusionRequest struct {
 
 func (x *GetInclusionRequest) Reset() {
 	*x = GetInclusionRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1293,7 @@ func (x *GetInclusionRequest) String() string {
 func (*GetInclusionRequest) ProtoMessage() {}
 
 func (x *GetInclusionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1306,7 @@ func (x *GetInclusionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetInclusionRequest) GetRound() uint64 {
@@ -1087,7 +1348,7 @@ type GetInclusionResponse struct {
 
 func (x *GetInclusionResponse) Reset() {
 	*x = GetInclusionResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1360,7 @@ func (x *GetInclusionResponse) String() string {
 func (*GetInclusionResponse) ProtoMessage() {}
 
 func (x *GetInclusionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1373,7 @@ func (x *GetInclusionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionResponse.ProtoReflect.Descriptor instead.
 func (*GetInclusionResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetInclusionResponse) GetRoot() *BidRoot {
@@ -1175,7 +1436,7 @@ type GetProofsRequest struct {
 
 func (x *GetProofsRequest) Reset() {
 	*x = GetProofsRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1448,7 @@ func (x *GetProofsRequest) String() string {
 func (*GetProofsRequest) ProtoMessage() {}
 
 func (x *GetProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1461,7 @@ func (x *GetProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofsRequest.ProtoReflect.Descriptor instead.
 func (*GetProofsRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetProofsRequest) GetFirstRound() uint64 {
@@ -1254,7 +1515,7 @@ type SubmitAnchorRequest struct {
 
 func (x *SubmitAnchorRequest) Reset() {
 	*x = SubmitAnchorRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1527,7 @@ func (x *SubmitAnchorRequest) String() string {
 func (*SubmitAnchorRequest) ProtoMessage() {}
 
 func (x *SubmitAnchorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1540,7 @@ func (x *SubmitAnchorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAnchorRequest.ProtoReflect.Descriptor instead.
 func (*SubmitAnchorRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SubmitAnchorRequest) GetAnchor() *Anchor {
@@ -1297,7 +1558,7 @@ type SubmitAnchorResponse struct {
 
 func (x *SubmitAnchorResponse) Reset() {
 	*x = SubmitAnchorResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1570,7 @@ func (x *SubmitAnchorResponse) String() string {
 func (*SubmitAnchorResponse) ProtoMessage() {}
 
 func (x *SubmitAnchorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1583,7 @@ func (x *SubmitAnchorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAnchorResponse.ProtoReflect.Descriptor instead.
 func (*SubmitAnchorResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 type GetProofsResponse struct {
@@ -1336,7 +1597,7 @@ type GetProofsResponse struct {
 
 func (x *GetProofsResponse) Reset() {
 	*x = GetProofsResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1609,7 @@ func (x *GetProofsResponse) String() string {
 func (*GetProofsResponse) ProtoMessage() {}
 
 func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1622,7 @@ func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofsResponse.ProtoReflect.Descriptor instead.
 func (*GetProofsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetProofsResponse) GetProofs() []*Proof {
@@ -1399,7 +1660,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1672,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1685,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Proof) GetRelease() *Release {
@@ -1496,7 +1757,7 @@ type OpenRoundRequest struct {
 
 func (x *OpenRoundRequest) Reset() {
 	*x = OpenRoundRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1769,7 @@ func (x *OpenRoundRequest) String() string {
 func (*OpenRoundRequest) ProtoMessage() {}
 
 func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1782,7 @@ func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundRequest.ProtoReflect.Descriptor instead.
 func (*OpenRoundRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenRoundRequest) GetRound() uint64 {
@@ -1556,7 +1817,7 @@ type OpenRoundResponse struct {
 
 func (x *OpenRoundResponse) Reset() {
 	*x = OpenRoundResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1829,7 @@ func (x *OpenRoundResponse) String() string {
 func (*OpenRoundResponse) ProtoMessage() {}
 
 func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1842,7 @@ func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundResponse.ProtoReflect.Descriptor instead.
 func (*OpenRoundResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenRoundResponse) GetBids() []*OpenedBid {
@@ -1614,7 +1875,7 @@ type OpenedBid struct {
 
 func (x *OpenedBid) Reset() {
 	*x = OpenedBid{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1887,7 @@ func (x *OpenedBid) String() string {
 func (*OpenedBid) ProtoMessage() {}
 
 func (x *OpenedBid) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1900,7 @@ func (x *OpenedBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedBid.ProtoReflect.Descriptor instead.
 func (*OpenedBid) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OpenedBid) GetIndex() uint64 {
@@ -1702,7 +1963,7 @@ type RoundSummary struct {
 
 func (x *RoundSummary) Reset() {
 	*x = RoundSummary{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1975,7 @@ func (x *RoundSummary) String() string {
 func (*RoundSummary) ProtoMessage() {}
 
 func (x *RoundSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1988,7 @@ func (x *RoundSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundSummary.ProtoReflect.Descriptor instead.
 func (*RoundSummary) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RoundSummary) GetRelease() *Release {
@@ -1791,7 +2052,7 @@ type StreamBidKeysRequest struct {
 
 func (x *StreamBidKeysRequest) Reset() {
 	*x = StreamBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2064,7 @@ func (x *StreamBidKeysRequest) String() string {
 func (*StreamBidKeysRequest) ProtoMessage() {}
 
 func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2077,7 @@ func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamBidKeysRequest) GetRound() uint64 {
@@ -1858,7 +2119,7 @@ type StreamBidKeysResponse struct {
 
 func (x *StreamBidKeysResponse) Reset() {
 	*x = StreamBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2131,7 @@ func (x *StreamBidKeysResponse) String() string {
 func (*StreamBidKeysResponse) ProtoMessage() {}
 
 func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2144,7 @@ func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamBidKeysResponse) GetSealedBids() [][]byte {
@@ -1927,7 +2188,7 @@ type GetBidKeysRequest struct {
 
 func (x *GetBidKeysRequest) Reset() {
 	*x = GetBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2200,7 @@ func (x *GetBidKeysRequest) String() string {
 func (*GetBidKeysRequest) ProtoMessage() {}
 
 func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2213,7 @@ func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*GetBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetBidKeysRequest) GetRound() uint64 {
@@ -1986,7 +2247,7 @@ type GetBidKeysResponse struct {
 
 func (x *GetBidKeysResponse) Reset() {
 	*x = GetBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2259,7 @@ func (x *GetBidKeysResponse) String() string {
 func (*GetBidKeysResponse) ProtoMessage() {}
 
 func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2272,7 @@ func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*GetBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBidKeysResponse) GetKeys() []byte {
@@ -2032,7 +2293,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2305,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2318,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Trader) GetIdentity() []byte {
@@ -2085,7 +2346,7 @@ type EnrollTradersRequest struct {
 
 func (x *EnrollTradersRequest) Reset() {
 	*x = EnrollTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2358,7 @@ func (x *EnrollTradersRequest) String() string {
 func (*EnrollTradersRequest) ProtoMessage() {}
 
 func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2371,7 @@ func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersRequest.ProtoReflect.Descriptor instead.
 func (*EnrollTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EnrollTradersRequest) GetTraders() []*Trader {
@@ -2136,7 +2397,7 @@ type EnrollTradersResponse struct {
 
 func (x *EnrollTradersResponse) Reset() {
 	*x = EnrollTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2409,7 @@ func (x *EnrollTradersResponse) String() string {
 func (*EnrollTradersResponse) ProtoMessage() {}
 
 func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2422,7 @@ func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersResponse.ProtoReflect.Descriptor instead.
 func (*EnrollTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EnrollTradersResponse) GetResult() *ChangeResult {
@@ -2185,7 +2446,7 @@ type ChangeGuard struct {
 
 func (x *ChangeGuard) Reset() {
 	*x = ChangeGuard{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2458,7 @@ func (x *ChangeGuard) String() string {
 func (*ChangeGuard) ProtoMessage() {}
 
 func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2471,7 @@ func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGuard.ProtoReflect.Descriptor instead.
 func (*ChangeGuard) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeGuard) GetChangeId() []byte {
@@ -2241,7 +2502,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2514,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2527,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChangeResult) GetRevision() uint64 {
@@ -2301,7 +2562,7 @@ type RevokeTradersRequest struct {
 
 func (x *RevokeTradersRequest) Reset() {
 	*x = RevokeTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2574,7 @@ func (x *RevokeTradersRequest) String() string {
 func (*RevokeTradersRequest) ProtoMessage() {}
 
 func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2587,7 @@ func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevokeTradersRequest) GetIdentities() [][]byte {
@@ -2352,7 +2613,7 @@ type RevokeTradersResponse struct {
 
 func (x *RevokeTradersResponse) Reset() {
 	*x = RevokeTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2625,7 @@ func (x *RevokeTradersResponse) String() string {
 func (*RevokeTradersResponse) ProtoMessage() {}
 
 func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2638,7 @@ func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevokeTradersResponse) GetResult() *ChangeResult {
@@ -2397,7 +2658,7 @@ type ListTradersRequest struct {
 
 func (x *ListTradersRequest) Reset() {
 	*x = ListTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2670,7 @@ func (x *ListTradersRequest) String() string {
 func (*ListTradersRequest) ProtoMessage() {}
 
 func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2683,7 @@ func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersRequest.ProtoReflect.Descriptor instead.
 func (*ListTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListTradersRequest) GetAfter() []byte {
@@ -2442,7 +2703,7 @@ type ListTradersResponse struct {
 
 func (x *ListTradersResponse) Reset() {
 	*x = ListTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2715,7 @@ func (x *ListTradersResponse) String() string {
 func (*ListTradersResponse) ProtoMessage() {}
 
 func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2728,7 @@ func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersResponse.ProtoReflect.Descriptor instead.
 func (*ListTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListTradersResponse) GetTraders() []*Trader {
@@ -2490,7 +2751,7 @@ type SetCutoffMarginRequest struct {
 
 func (x *SetCutoffMarginRequest) Reset() {
 	*x = SetCutoffMarginRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2763,7 @@ func (x *SetCutoffMarginRequest) String() string {
 func (*SetCutoffMarginRequest) ProtoMessage() {}
 
 func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2776,7 @@ func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginRequest.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetCutoffMarginRequest) GetMarginMs() uint32 {
@@ -2543,7 +2804,7 @@ type SetCutoffMarginResponse struct {
 
 func (x *SetCutoffMarginResponse) Reset() {
 	*x = SetCutoffMarginResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2816,7 @@ func (x *SetCutoffMarginResponse) String() string {
 func (*SetCutoffMarginResponse) ProtoMessage() {}
 
 func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2829,7 @@ func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginResponse.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetCutoffMarginResponse) GetMarginMs() uint32 {
@@ -2589,13 +2850,21 @@ var File_tuvalo_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x14tuvalo/v1/node.proto\"Y\n" +
+	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x14tuvalo/v1/node.proto\x1a\x18tuvalo/v1/recovery.proto\"\x8f\x01\n" +
 	"\x11SubmitBidsRequest\x12\x12\n" +
 	"\x04bids\x18\x01 \x03(\fR\x04bids\x120\n" +
-	"\x14accept_receipt_paths\x18\x02 \x01(\bR\x12acceptReceiptPaths\"q\n" +
+	"\x14accept_receipt_paths\x18\x02 \x01(\bR\x12acceptReceiptPaths\x124\n" +
+	"\tpositions\x18d \x03(\v2\x16.tuvalo.v1.BidPositionR\tpositions\"f\n" +
+	"\vBidPosition\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
+	"\vpredecessor\x18\x03 \x01(\x04R\vpredecessor\"\x90\x01\n" +
 	"\x12SubmitBidsResponse\x12.\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x12.tuvalo.v1.VerdictR\bverdicts\x12+\n" +
-	"\x11incomplete_rounds\x18( \x03(\x04R\x10incompleteRounds\"t\n" +
+	"\x11incomplete_rounds\x18( \x03(\x04R\x10incompleteRounds\x12\x1d\n" +
+	"\n" +
+	"is_ordered\x18d \x01(\bR\tisOrdered\"t\n" +
 	"\aVerdict\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptH\x00R\areceipt\x12.\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tuvalo.v1.RefusalH\x00R\arefusalB\t\n" +
@@ -2622,7 +2891,25 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x11LookupBidResponse\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptR\areceipt\x12!\n" +
 	"\fclosed_round\x18\x02 \x01(\x04R\vclosedRound\x12#\n" +
-	"\rexpired_round\x18\x03 \x01(\x04R\fexpiredRound\"\xdb\x01\n" +
+	"\rexpired_round\x18\x03 \x01(\x04R\fexpiredRound\"\xaf\x01\n" +
+	"\x0fListBidsRequest\x12\x16\n" +
+	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x1f\n" +
+	"\vfirst_round\x18\x02 \x01(\x04R\n" +
+	"firstRound\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x12$\n" +
+	"\x0ewait_for_close\x18\x05 \x01(\bR\fwaitForClose\"\x91\x02\n" +
+	"\x10ListBidsResponse\x12.\n" +
+	"\breceipts\x18\x01 \x03(\v2\x12.tuvalo.v1.ReceiptR\breceipts\x12\x1d\n" +
+	"\n" +
+	"next_round\x18\x02 \x01(\x04R\tnextRound\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x03 \x01(\x04R\tnextIndex\x12 \n" +
+	"\fis_last_page\x18\x04 \x01(\bR\n" +
+	"isLastPage\x12#\n" +
+	"\rexpired_round\x18\x05 \x01(\x04R\fexpiredRound\x12H\n" +
+	"\x11incomplete_rounds\x18\x06 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\"\xdb\x01\n" +
 	"\aBidRoot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tbid_count\x18\x02 \x01(\x04R\bbidCount\x12\x12\n" +
@@ -2756,7 +3043,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fLIMIT_TRADER\x10\x01\x12\x16\n" +
 	"\x12LIMIT_GATEWAY_LOAD\x10\x02\x12\x14\n" +
-	"\x10LIMIT_DISK_SPACE\x10\x03*\xa6\x04\n" +
+	"\x10LIMIT_DISK_SPACE\x10\x03*\x9b\x05\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_REASON_MALFORMED\x10\x01\x12\x1c\n" +
@@ -2772,14 +3059,18 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x12\x1a\n" +
 	"\x16REFUSAL_REASON_EXPIRED\x10\v\x12*\n" +
 	"&REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED\x10n\x12(\n" +
-	"$REFUSAL_REASON_INCOMPLETE_ROUND_FULL\x10o\x12\"\n" +
+	"$REFUSAL_REASON_INCOMPLETE_ROUND_FULL\x10o\x12-\n" +
+	")REFUSAL_REASON_INCOMPLETE_ROUND_OVERTAKEN\x10f\x12\"\n" +
 	"\x1eREFUSAL_REASON_MARKET_RETIRING\x102\x12#\n" +
-	"\x1fREFUSAL_REASON_ROUND_SHARE_USED\x10Z2\x96\x03\n" +
+	"\x1fREFUSAL_REASON_ROUND_SHARE_USED\x10Z\x12&\n" +
+	"\"REFUSAL_REASON_PREDECESSOR_MISSING\x10d\x12\x1c\n" +
+	"\x18REFUSAL_REASON_OVERTAKEN\x10e2\xdb\x03\n" +
 	"\n" +
 	"BidService\x12I\n" +
 	"\n" +
 	"SubmitBids\x12\x1c.tuvalo.v1.SubmitBidsRequest\x1a\x1d.tuvalo.v1.SubmitBidsResponse\x12F\n" +
-	"\tLookupBid\x12\x1b.tuvalo.v1.LookupBidRequest\x1a\x1c.tuvalo.v1.LookupBidResponse\x12O\n" +
+	"\tLookupBid\x12\x1b.tuvalo.v1.LookupBidRequest\x1a\x1c.tuvalo.v1.LookupBidResponse\x12C\n" +
+	"\bListBids\x12\x1a.tuvalo.v1.ListBidsRequest\x1a\x1b.tuvalo.v1.ListBidsResponse\x12O\n" +
 	"\fGetInclusion\x12\x1e.tuvalo.v1.GetInclusionRequest\x1a\x1f.tuvalo.v1.GetInclusionResponse\x12N\n" +
 	"\n" +
 	"GetBidRoot\x12\x1c.tuvalo.v1.GetBidRootRequest\x1a\x1d.tuvalo.v1.GetBidRootResponse\"\x03\x90\x02\x01\x12T\n" +
@@ -2810,129 +3101,138 @@ func file_tuvalo_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(Limit)(0),                      // 0: tuvalo.v1.Limit
 	(RefusalReason)(0),              // 1: tuvalo.v1.RefusalReason
 	(*SubmitBidsRequest)(nil),       // 2: tuvalo.v1.SubmitBidsRequest
-	(*SubmitBidsResponse)(nil),      // 3: tuvalo.v1.SubmitBidsResponse
-	(*Verdict)(nil),                 // 4: tuvalo.v1.Verdict
-	(*Receipt)(nil),                 // 5: tuvalo.v1.Receipt
-	(*Refusal)(nil),                 // 6: tuvalo.v1.Refusal
-	(*LookupBidRequest)(nil),        // 7: tuvalo.v1.LookupBidRequest
-	(*LookupBidResponse)(nil),       // 8: tuvalo.v1.LookupBidResponse
-	(*BidRoot)(nil),                 // 9: tuvalo.v1.BidRoot
-	(*GetBidRootRequest)(nil),       // 10: tuvalo.v1.GetBidRootRequest
-	(*GetBidRootResponse)(nil),      // 11: tuvalo.v1.GetBidRootResponse
-	(*GetBidHashesRequest)(nil),     // 12: tuvalo.v1.GetBidHashesRequest
-	(*GetBidHashesResponse)(nil),    // 13: tuvalo.v1.GetBidHashesResponse
-	(*MerkleLeaf)(nil),              // 14: tuvalo.v1.MerkleLeaf
-	(*GetInclusionRequest)(nil),     // 15: tuvalo.v1.GetInclusionRequest
-	(*GetInclusionResponse)(nil),    // 16: tuvalo.v1.GetInclusionResponse
-	(*GetProofsRequest)(nil),        // 17: tuvalo.v1.GetProofsRequest
-	(*SubmitAnchorRequest)(nil),     // 18: tuvalo.v1.SubmitAnchorRequest
-	(*SubmitAnchorResponse)(nil),    // 19: tuvalo.v1.SubmitAnchorResponse
-	(*GetProofsResponse)(nil),       // 20: tuvalo.v1.GetProofsResponse
-	(*Proof)(nil),                   // 21: tuvalo.v1.Proof
-	(*OpenRoundRequest)(nil),        // 22: tuvalo.v1.OpenRoundRequest
-	(*OpenRoundResponse)(nil),       // 23: tuvalo.v1.OpenRoundResponse
-	(*OpenedBid)(nil),               // 24: tuvalo.v1.OpenedBid
-	(*RoundSummary)(nil),            // 25: tuvalo.v1.RoundSummary
-	(*StreamBidKeysRequest)(nil),    // 26: tuvalo.v1.StreamBidKeysRequest
-	(*StreamBidKeysResponse)(nil),   // 27: tuvalo.v1.StreamBidKeysResponse
-	(*GetBidKeysRequest)(nil),       // 28: tuvalo.v1.GetBidKeysRequest
-	(*GetBidKeysResponse)(nil),      // 29: tuvalo.v1.GetBidKeysResponse
-	(*Trader)(nil),                  // 30: tuvalo.v1.Trader
-	(*EnrollTradersRequest)(nil),    // 31: tuvalo.v1.EnrollTradersRequest
-	(*EnrollTradersResponse)(nil),   // 32: tuvalo.v1.EnrollTradersResponse
-	(*ChangeGuard)(nil),             // 33: tuvalo.v1.ChangeGuard
-	(*ChangeResult)(nil),            // 34: tuvalo.v1.ChangeResult
-	(*RevokeTradersRequest)(nil),    // 35: tuvalo.v1.RevokeTradersRequest
-	(*RevokeTradersResponse)(nil),   // 36: tuvalo.v1.RevokeTradersResponse
-	(*ListTradersRequest)(nil),      // 37: tuvalo.v1.ListTradersRequest
-	(*ListTradersResponse)(nil),     // 38: tuvalo.v1.ListTradersResponse
-	(*SetCutoffMarginRequest)(nil),  // 39: tuvalo.v1.SetCutoffMarginRequest
-	(*SetCutoffMarginResponse)(nil), // 40: tuvalo.v1.SetCutoffMarginResponse
-	(*Anchor)(nil),                  // 41: tuvalo.v1.Anchor
-	(RoundAnchorStatus)(0),          // 42: tuvalo.v1.RoundAnchorStatus
-	(*Vote)(nil),                    // 43: tuvalo.v1.Vote
-	(*ScheduleRecords)(nil),         // 44: tuvalo.v1.ScheduleRecords
-	(*Release)(nil),                 // 45: tuvalo.v1.Release
-	(*Attestation)(nil),             // 46: tuvalo.v1.Attestation
-	(*SignedBidSet)(nil),            // 47: tuvalo.v1.SignedBidSet
+	(*BidPosition)(nil),             // 3: tuvalo.v1.BidPosition
+	(*SubmitBidsResponse)(nil),      // 4: tuvalo.v1.SubmitBidsResponse
+	(*Verdict)(nil),                 // 5: tuvalo.v1.Verdict
+	(*Receipt)(nil),                 // 6: tuvalo.v1.Receipt
+	(*Refusal)(nil),                 // 7: tuvalo.v1.Refusal
+	(*LookupBidRequest)(nil),        // 8: tuvalo.v1.LookupBidRequest
+	(*LookupBidResponse)(nil),       // 9: tuvalo.v1.LookupBidResponse
+	(*ListBidsRequest)(nil),         // 10: tuvalo.v1.ListBidsRequest
+	(*ListBidsResponse)(nil),        // 11: tuvalo.v1.ListBidsResponse
+	(*BidRoot)(nil),                 // 12: tuvalo.v1.BidRoot
+	(*GetBidRootRequest)(nil),       // 13: tuvalo.v1.GetBidRootRequest
+	(*GetBidRootResponse)(nil),      // 14: tuvalo.v1.GetBidRootResponse
+	(*GetBidHashesRequest)(nil),     // 15: tuvalo.v1.GetBidHashesRequest
+	(*GetBidHashesResponse)(nil),    // 16: tuvalo.v1.GetBidHashesResponse
+	(*MerkleLeaf)(nil),              // 17: tuvalo.v1.MerkleLeaf
+	(*GetInclusionRequest)(nil),     // 18: tuvalo.v1.GetInclusionRequest
+	(*GetInclusionResponse)(nil),    // 19: tuvalo.v1.GetInclusionResponse
+	(*GetProofsRequest)(nil),        // 20: tuvalo.v1.GetProofsRequest
+	(*SubmitAnchorRequest)(nil),     // 21: tuvalo.v1.SubmitAnchorRequest
+	(*SubmitAnchorResponse)(nil),    // 22: tuvalo.v1.SubmitAnchorResponse
+	(*GetProofsResponse)(nil),       // 23: tuvalo.v1.GetProofsResponse
+	(*Proof)(nil),                   // 24: tuvalo.v1.Proof
+	(*OpenRoundRequest)(nil),        // 25: tuvalo.v1.OpenRoundRequest
+	(*OpenRoundResponse)(nil),       // 26: tuvalo.v1.OpenRoundResponse
+	(*OpenedBid)(nil),               // 27: tuvalo.v1.OpenedBid
+	(*RoundSummary)(nil),            // 28: tuvalo.v1.RoundSummary
+	(*StreamBidKeysRequest)(nil),    // 29: tuvalo.v1.StreamBidKeysRequest
+	(*StreamBidKeysResponse)(nil),   // 30: tuvalo.v1.StreamBidKeysResponse
+	(*GetBidKeysRequest)(nil),       // 31: tuvalo.v1.GetBidKeysRequest
+	(*GetBidKeysResponse)(nil),      // 32: tuvalo.v1.GetBidKeysResponse
+	(*Trader)(nil),                  // 33: tuvalo.v1.Trader
+	(*EnrollTradersRequest)(nil),    // 34: tuvalo.v1.EnrollTradersRequest
+	(*EnrollTradersResponse)(nil),   // 35: tuvalo.v1.EnrollTradersResponse
+	(*ChangeGuard)(nil),             // 36: tuvalo.v1.ChangeGuard
+	(*ChangeResult)(nil),            // 37: tuvalo.v1.ChangeResult
+	(*RevokeTradersRequest)(nil),    // 38: tuvalo.v1.RevokeTradersRequest
+	(*RevokeTradersResponse)(nil),   // 39: tuvalo.v1.RevokeTradersResponse
+	(*ListTradersRequest)(nil),      // 40: tuvalo.v1.ListTradersRequest
+	(*ListTradersResponse)(nil),     // 41: tuvalo.v1.ListTradersResponse
+	(*SetCutoffMarginRequest)(nil),  // 42: tuvalo.v1.SetCutoffMarginRequest
+	(*SetCutoffMarginResponse)(nil), // 43: tuvalo.v1.SetCutoffMarginResponse
+	(*IncompleteRounds)(nil),        // 44: tuvalo.v1.IncompleteRounds
+	(*Anchor)(nil),                  // 45: tuvalo.v1.Anchor
+	(RoundAnchorStatus)(0),          // 46: tuvalo.v1.RoundAnchorStatus
+	(*Vote)(nil),                    // 47: tuvalo.v1.Vote
+	(*ScheduleRecords)(nil),         // 48: tuvalo.v1.ScheduleRecords
+	(*Release)(nil),                 // 49: tuvalo.v1.Release
+	(*Attestation)(nil),             // 50: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),            // 51: tuvalo.v1.SignedBidSet
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
-	4,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
-	5,  // 1: tuvalo.v1.Verdict.receipt:type_name -> tuvalo.v1.Receipt
-	6,  // 2: tuvalo.v1.Verdict.refusal:type_name -> tuvalo.v1.Refusal
-	1,  // 3: tuvalo.v1.Refusal.reason:type_name -> tuvalo.v1.RefusalReason
-	0,  // 4: tuvalo.v1.Refusal.limit:type_name -> tuvalo.v1.Limit
-	5,  // 5: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
-	9,  // 6: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
-	9,  // 7: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
-	14, // 8: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
-	41, // 9: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
-	42, // 10: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	43, // 11: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
-	41, // 12: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
-	21, // 13: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	44, // 14: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
-	45, // 15: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	46, // 16: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	46, // 17: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	41, // 18: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
-	9,  // 19: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
-	41, // 20: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
-	42, // 21: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	43, // 22: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
-	24, // 23: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	25, // 24: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	45, // 25: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	9,  // 26: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	47, // 27: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	41, // 28: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	42, // 29: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	43, // 30: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
-	25, // 31: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	30, // 32: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	33, // 33: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	34, // 34: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	33, // 35: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	34, // 36: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	30, // 37: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	2,  // 38: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	7,  // 39: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	15, // 40: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	10, // 41: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	12, // 42: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
-	17, // 43: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	18, // 44: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
-	22, // 45: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	26, // 46: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	28, // 47: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	31, // 48: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	35, // 49: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	37, // 50: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	39, // 51: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	3,  // 52: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	8,  // 53: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	16, // 54: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	11, // 55: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	13, // 56: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
-	20, // 57: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	19, // 58: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
-	23, // 59: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	27, // 60: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	29, // 61: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	32, // 62: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	36, // 63: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	38, // 64: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	40, // 65: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	52, // [52:66] is the sub-list for method output_type
-	38, // [38:52] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	3,  // 0: tuvalo.v1.SubmitBidsRequest.positions:type_name -> tuvalo.v1.BidPosition
+	5,  // 1: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
+	6,  // 2: tuvalo.v1.Verdict.receipt:type_name -> tuvalo.v1.Receipt
+	7,  // 3: tuvalo.v1.Verdict.refusal:type_name -> tuvalo.v1.Refusal
+	1,  // 4: tuvalo.v1.Refusal.reason:type_name -> tuvalo.v1.RefusalReason
+	0,  // 5: tuvalo.v1.Refusal.limit:type_name -> tuvalo.v1.Limit
+	6,  // 6: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
+	6,  // 7: tuvalo.v1.ListBidsResponse.receipts:type_name -> tuvalo.v1.Receipt
+	44, // 8: tuvalo.v1.ListBidsResponse.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
+	12, // 9: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
+	12, // 10: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
+	17, // 11: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
+	45, // 12: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
+	46, // 13: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	47, // 14: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
+	45, // 15: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
+	24, // 16: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
+	48, // 17: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
+	49, // 18: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	50, // 19: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	50, // 20: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	45, // 21: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	12, // 22: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
+	45, // 23: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
+	46, // 24: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	47, // 25: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
+	27, // 26: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	28, // 27: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	49, // 28: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	12, // 29: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	51, // 30: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	45, // 31: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	46, // 32: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	47, // 33: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
+	28, // 34: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	33, // 35: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	36, // 36: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	37, // 37: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	36, // 38: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	37, // 39: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	33, // 40: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	2,  // 41: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	8,  // 42: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	10, // 43: tuvalo.v1.BidService.ListBids:input_type -> tuvalo.v1.ListBidsRequest
+	18, // 44: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	13, // 45: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	15, // 46: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
+	20, // 47: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	21, // 48: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
+	25, // 49: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	29, // 50: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	31, // 51: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	34, // 52: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	38, // 53: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	40, // 54: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	42, // 55: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	4,  // 56: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	9,  // 57: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	11, // 58: tuvalo.v1.BidService.ListBids:output_type -> tuvalo.v1.ListBidsResponse
+	19, // 59: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	14, // 60: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	16, // 61: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
+	23, // 62: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	22, // 63: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
+	26, // 64: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	30, // 65: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	32, // 66: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	35, // 67: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	39, // 68: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	41, // 69: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	43, // 70: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	56, // [56:71] is the sub-list for method output_type
+	41, // [41:56] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }
@@ -2942,7 +3242,8 @@ func file_tuvalo_v1_gateway_proto_init() {
 	}
 	file_tuvalo_v1_network_proto_init()
 	file_tuvalo_v1_node_proto_init()
-	file_tuvalo_v1_gateway_proto_msgTypes[2].OneofWrappers = []any{
+	file_tuvalo_v1_recovery_proto_init()
+	file_tuvalo_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{
 		(*Verdict_Receipt)(nil),
 		(*Verdict_Refusal)(nil),
 	}
@@ -2952,7 +3253,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_gateway_proto_rawDesc), len(file_tuvalo_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

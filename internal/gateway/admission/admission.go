@@ -3,6 +3,7 @@
 // A request's bids wait in a queue that is fair between traders and sheds load (queue.go). A dispatcher takes
 // batches across all clients (dispatch.go). Each batch gets its signatures and points checked, one probe and one
 // log entry (batch.go, propose.go). A window bounds the uncommitted bytes (window.go). Traders' budgets are in limiter.go.
+// A session's bid waits for its predecessor between the probe and the window (sequencer.go).
 //
 // Invariants:
 //   - A bid is proposed only after a probe, sent after the bid arrived, has shown that its round was not due.
@@ -73,10 +74,11 @@ type Config struct {
 // Admitter admits bids while Run runs. It is safe for concurrent use.
 type Admitter struct {
 	Config
-	queue    *fairQueue
-	limiter  *limiter
-	window   *window
-	catchUps sharedCatchUps
+	queue     *fairQueue
+	limiter   *limiter
+	window    *window
+	sequencer *sequencer
+	catchUps  sharedCatchUps
 	// probeDuration is the time.Duration that the latest successful probe took.
 	probeDuration atomic.Int64
 	// limitedAt is when a bid was last shed while the window was full.
@@ -86,7 +88,7 @@ type Admitter struct {
 // New returns an Admitter.
 func New(config Config) *Admitter {
 	return &Admitter{
-		Config: config, queue: newFairQueue(), limiter: newLimiter(), window: newWindow(config.GetTiming),
+		Config: config, queue: newFairQueue(), limiter: newLimiter(), window: newWindow(config.GetTiming), sequencer: newSequencer(),
 		catchUps: sharedCatchUps{requested: make(chan struct{}, 1)},
 	}
 }
@@ -103,6 +105,8 @@ type Outcome struct {
 
 	request       *request
 	bidsPerSecond uint32
+	// heldAt is when the sequencer received the bid.
+	heldAt time.Time
 }
 
 // request is one call of SubmitBids.
@@ -110,6 +114,7 @@ type request struct {
 	// done is closed once every bid has a verdict, or err is set.
 	done      chan struct{}
 	arrivedAt time.Time
+	sequencer *sequencer
 
 	mutex          sync.Mutex
 	undecidedCount int
@@ -149,6 +154,7 @@ func (r *request) hasFailed() bool {
 func (o *Outcome) decide(verdict bidlog.Verdict, explanation string) {
 	o.Verdict, o.Explanation = verdict, explanation
 	r := o.request
+	r.sequencer.recordVerdict(o, verdict)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.undecidedCount--; r.undecidedCount == 0 && r.err == nil {
@@ -158,7 +164,8 @@ func (o *Outcome) decide(verdict bidlog.Verdict, explanation string) {
 
 // SubmitBids returns one outcome for each of the sealed bids that client has sent. One trader's bids enter the log
 // in their order. After an error other than ErrNothingStored, the outcomes are unknown.
-func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][]byte) ([]Outcome, error) {
+// positions is empty or has one element for each bid, whose Predecessor is 0 or below its Number.
+func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][]byte, positions ...bidlog.Position) ([]Outcome, error) {
 	if len(bids) == 0 {
 		return nil, nil
 	}
@@ -166,7 +173,10 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 		// One late bid would hold up the verdicts of its whole request until this replica has applied the close.
 		return nil, fmt.Errorf("%w: %w", ErrNothingStored, errLagging)
 	}
-	call, outcomes := &request{done: make(chan struct{}), undecidedCount: len(bids)}, make([]Outcome, len(bids))
+	call, outcomes := &request{done: make(chan struct{}), undecidedCount: len(bids), sequencer: a.sequencer}, make([]Outcome, len(bids))
+	for i, position := range positions {
+		outcomes[i].Position = position
+	}
 	groups, enrolments := map[flowKey][]*Outcome{}, enrolmentCache{}
 	for i, data := range bids {
 		outcome := &outcomes[i]
@@ -258,6 +268,10 @@ func (o *Outcome) explainVerdict(verdict bidlog.Verdict) (explanation string) {
 		explanation = fmt.Sprintf("round %d closed without this bid", sealed.Round)
 	case bidlog.VerdictNotEnrolled:
 		explanation = fmt.Sprintf("trader %s is not enrolled", sealed.Trader)
+	case bidlog.VerdictPredecessorMissing:
+		explanation = fmt.Sprintf("round %d lacks the session's preceding bid %d; repeat this bid after that one", sealed.Round, o.Position.Predecessor)
+	case bidlog.VerdictOvertaken:
+		explanation = fmt.Sprintf("round %d already holds a later bid of the session", sealed.Round)
 	case bidlog.VerdictRoundFull:
 		explanation = fmt.Sprintf("round %d is at or near its maximum of bids or bytes, and takes no more from trader %s",
 			sealed.Round, sealed.Trader)

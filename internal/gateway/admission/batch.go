@@ -40,6 +40,7 @@ func keepUndecided(outcomes []*Outcome) []*Outcome {
 func failUndecided(outcomes []*Outcome, err error) {
 	for _, outcome := range outcomes {
 		if err != nil && outcome.Verdict == 0 {
+			outcome.request.sequencer.recordVerdict(outcome, 0)
 			outcome.request.fail(err)
 		}
 	}
@@ -154,7 +155,8 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 	reserved, limited, excess := b.limiter.reserveBudgets(outcomes, space.BytesPerSecond/float64(b.DefaultBidsPerSecond), time.Now())
 	b.refuseUnlessStored(ctx, limited, bidlog.VerdictRateLimited)
 	b.refuseUnlessStored(ctx, excess, bidlog.VerdictRoundShareUsed)
-	b.storeBids(ctx, b.selectWithSpace(ctx, b.selectTimely(ctx, reserved), space))
+	ready, handOver := b.sequencer.selectReady(b.selectWithSpace(ctx, b.selectTimely(ctx, reserved), space))
+	b.storeBids(ctx, ready, handOver)
 }
 
 // selectWithSpace refuses the bids that the disks have no space for, and returns the others.

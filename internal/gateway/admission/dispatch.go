@@ -88,6 +88,7 @@ func (a *Admitter) Run(ctx context.Context) error {
 	var batches sync.WaitGroup
 	defer batches.Wait()
 	batches.Go(func() { a.catchUps.serveRequests(ctx, a.Log) })
+	batches.Go(func() { a.releaseHeldBids(ctx) })
 	budget, preparing := newCheckBudget(a.CoreCount, newCPUReader(a.CPU, a.CoreCount)), &preparation{shrunk: make(chan struct{}, 1)}
 	for nextAt := time.Now(); ; {
 		if err := a.waitForBatch(ctx, nextAt); err != nil {

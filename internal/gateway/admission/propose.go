@@ -41,9 +41,13 @@ func splitAtBytes(outcomes []*Outcome, minBytes int) (prefix, rest []*Outcome) {
 
 // storeBids takes over outcomes, whose budgets are reserved. A batch that is too large for the
 // window is proposed in parts, one after the other, which keeps a trader's bids in order.
-func (b *batch) storeBids(ctx context.Context, outcomes []*Outcome) {
+// handOver is that of sequencer.selectReady.
+func (b *batch) storeBids(ctx context.Context, outcomes []*Outcome, handOver func()) {
 	if len(outcomes) == 0 {
 		return
+	}
+	if handOver != nil {
+		defer handOver()
 	}
 	windowContext, cancel := context.WithTimeout(ctx, b.getWindowTimeout(outcomes))
 	defer cancel()
@@ -68,6 +72,9 @@ func (b *batch) storeBids(ctx context.Context, outcomes []*Outcome) {
 		}
 		if len(rest) == 0 {
 			b.endPreparation()
+			if handOver != nil {
+				time.AfterFunc(handoverDelay, handOver)
+			}
 		}
 		// The close is ahead of these bids in the log, so they would only take up the link.
 		part = b.refuseLate(ctx, part, b.GetTiming().CutoffRound)
@@ -125,7 +132,13 @@ func (b *batch) refuseAfterClose(ctx context.Context, late []*Outcome) {
 
 // proposeBids takes over outcomes and their charge.
 func (b *batch) proposeBids(outcomes []*Outcome, acquired charge) (err error) {
-	proposed := slices.DeleteFunc(slices.Clone(outcomes), func(outcome *Outcome) bool { return !outcome.request.addProposed(1) })
+	proposed := slices.DeleteFunc(slices.Clone(outcomes), func(outcome *Outcome) bool {
+		hasFailed := !outcome.request.addProposed(1)
+		if hasFailed {
+			b.sequencer.recordVerdict(outcome, 0)
+		}
+		return hasFailed
+	})
 	var verdicts []bidlog.Verdict
 	if len(proposed) > 0 {
 		// A timeout would open the window while the bytes are still queued.

@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlist"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
@@ -48,6 +49,7 @@ type Config struct {
 type bidHandler struct {
 	*submitService
 	*bidService
+	*listService
 }
 
 // exchangeHandler implements ExchangeService.
@@ -76,12 +78,13 @@ func Register(runtime *node.Runtime, config Config) {
 
 	submissions := &submitService{
 		admitter: config.Admitter, barrier: barrier, signer: signer, metrics: metrics,
-		isDiskFull: runtime.Data.IsBlocked, getScheduledRange: follower.GetScheduledRange,
+		isDiskFull: runtime.Data.IsBlocked, getScheduledRange: follower.GetScheduledRange, getActiveFormat: config.Group.GetActiveFormat,
 	}
 	bids := &bidService{
 		marketID: runtime.MarketID, rounds: rounds, barrier: barrier, signer: signer,
 		log: log, trees: config.Trees, anchors: config.Anchors, getReplicaStatus: config.Group.GetStatus,
 	}
+	lists := &listService{genesis: genesis, lister: bidlist.New(log), barrier: barrier, signer: signer}
 	proofs := &proofService{
 		rounds: rounds, barrier: barrier, signer: signer, proofs: config.Proofs, log: log, anchors: config.Anchors, follower: follower,
 		responses: responses, getReleasedThrough: config.Releaser.GetReleasedThrough, isDiskFull: runtime.Data.IsBlocked,
@@ -95,7 +98,7 @@ func Register(runtime *node.Runtime, config Config) {
 
 	public, requireToken := runtime.Public, authorizer.requireToken
 	guard, strict := connect.WithInterceptors(interceptor), protolimit.StrictHandlerOption
-	public.Handle(tuvalov1connect.NewBidServiceHandler(bidHandler{submissions, bids}, node.BulkHandlerOptions, guard))
+	public.Handle(tuvalov1connect.NewBidServiceHandler(bidHandler{submissions, bids, lists}, node.BulkHandlerOptions, guard))
 	public.Handle(tuvalov1connect.NewProofServiceHandler(proofs, node.HandlerOptions))
 	public.Handle(requireToken(tuvalov1connect.NewExchangeServiceHandler(exchange, node.BulkHandlerOptions, strict, guard)))
 	public.Handle(requireToken(tuvalov1connect.NewCredentialServiceHandler(&credentialService{log, barrier}, node.HandlerOptions, strict, guard)))

@@ -48,12 +48,16 @@ var refusalForms = map[bidlog.Verdict]struct {
 	bidlog.VerdictRateLimited:    {"rate_limited", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_TRADER},
 	bidlog.VerdictOverloaded:     {"overloaded", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_GATEWAY_LOAD},
 	bidlog.VerdictLowOnSpace:     {"low_on_space", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_DISK_SPACE},
+
+	bidlog.VerdictOvertaken:          {label: "overtaken", reason: tuvalov1.RefusalReason_REFUSAL_REASON_OVERTAKEN},
+	bidlog.VerdictPredecessorMissing: {label: "predecessor_missing", reason: tuvalov1.RefusalReason_REFUSAL_REASON_PREDECESSOR_MISSING},
 }
 
 // incompleteRoundReasons replaces each final reason that rests on a round's lack of the bid. A marked round may have lost the bid.
 var incompleteRoundReasons = map[bidlog.Verdict]tuvalov1.RefusalReason{
 	bidlog.VerdictTooLate:   tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED,
 	bidlog.VerdictRoundFull: tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_FULL,
+	bidlog.VerdictOvertaken: tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_OVERTAKEN,
 }
 
 // submitService is the part of BidService that admits bids.
@@ -64,6 +68,7 @@ type submitService struct {
 	metrics           *metrics
 	isDiskFull        func() bool
 	getScheduledRange func() (first, last network.Round)
+	getActiveFormat   func() uint32
 }
 
 func (s *submitService) SubmitBids(
@@ -77,10 +82,14 @@ func (s *submitService) SubmitBids(
 		return nil, newArgumentError("request has %d bids and %d bytes, expected at most %d and %d",
 			len(bids), size, maxRequestBids, maxRequestBidBytes)
 	}
+	positions, err := s.readPositions(request.Msg)
+	if err != nil {
+		return nil, err
+	}
 	s.metrics.waitingBids.Add(float64(len(bids)))
 	defer s.metrics.waitingBids.Sub(float64(len(bids)))
 	response, err := callReplicated(ctx, func(ctx context.Context) (*tuvalov1.SubmitBidsResponse, error) {
-		return s.submitBids(ctx, request.Msg)
+		return s.submitBids(ctx, request.Msg, positions)
 	})
 	if failure, hasFailed := errors.AsType[*connect.Error](err); hasFailed {
 		s.metrics.failedSubmissions.WithLabelValues(failure.Code().String()).Inc()
@@ -91,7 +100,27 @@ func (s *submitService) SubmitBids(
 	return response, err
 }
 
-func (s *submitService) submitBids(ctx context.Context, request *tuvalov1.SubmitBidsRequest) (*tuvalov1.SubmitBidsResponse, error) {
+// readPositions returns none while a gateway of the market may be unable to apply them.
+func (s *submitService) readPositions(request *tuvalov1.SubmitBidsRequest) (positions []bidlog.Position, _ error) {
+	if count := len(request.GetPositions()); count > 0 && count != len(request.GetBids()) {
+		return nil, newArgumentError("request has %d positions, expected 0 or %d", count, len(request.GetBids()))
+	}
+	for index, message := range request.GetPositions() {
+		position := bidlog.Position{SessionID: message.GetSessionId(), Number: message.GetNumber(), Predecessor: message.GetPredecessor()}
+		if position.Predecessor > 0 && position.Predecessor >= position.Number {
+			return nil, newArgumentError("position %d has predecessor %d, expected less than its number %d", index, position.Predecessor, position.Number)
+		}
+		positions = append(positions, position)
+	}
+	if len(positions) > 0 && s.getActiveFormat() < bidlog.SessionOrderFormat {
+		return nil, nil
+	}
+	return positions, nil
+}
+
+func (s *submitService) submitBids(
+	ctx context.Context, request *tuvalov1.SubmitBidsRequest, positions []bidlog.Position,
+) (*tuvalov1.SubmitBidsResponse, error) {
 	start := time.Now()
 	rosterVersion, err := s.signer.findRosterVersion()
 	if s.isDiskFull() {
@@ -101,7 +130,7 @@ func (s *submitService) submitBids(ctx context.Context, request *tuvalov1.Submit
 		return nil, fmt.Errorf("%w: %w", admission.ErrNothingStored, err)
 	}
 	outcomes, err := s.barrier.ConfirmAdmission(ctx, func() ([]admission.Outcome, error) {
-		return s.admitter.SubmitBids(ctx, node.GetClient(ctx), request.GetBids())
+		return s.admitter.SubmitBids(ctx, node.GetClient(ctx), request.GetBids(), positions...)
 	})
 	if err != nil {
 		return nil, err
@@ -125,7 +154,7 @@ func (s *submitService) submitBids(ctx context.Context, request *tuvalov1.Submit
 		receipts = receipts[1:]
 		s.metrics.acknowledgeSeconds.Observe(elapsed)
 	}
-	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IncompleteRounds: listIncompleteRounds(outcomes)}, nil
+	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IncompleteRounds: listIncompleteRounds(outcomes), IsOrdered: len(positions) > 0}, nil
 }
 
 func (s *submitService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refusal {
@@ -133,7 +162,7 @@ func (s *submitService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refu
 	s.metrics.refusals.WithLabelValues(form.label).Inc()
 	refusal := &tuvalov1.Refusal{Reason: form.reason, Limit: form.limit, Message: outcome.Explanation}
 	if reason, isReplaced := incompleteRoundReasons[outcome.Verdict]; isReplaced && outcome.IsRoundIncomplete {
-		refusal.Reason, refusal.Message = reason, fmt.Sprintf("round %d takes no more bids and lacks this one, "+
+		refusal.Reason, refusal.Message = reason, fmt.Sprintf("round %d lacks this bid and no longer takes it, "+
 			"but a recovery has marked it as incomplete, so an earlier copy may have been stored", outcome.Sealed.Round)
 	}
 	if outcome.Verdict == bidlog.VerdictUnscheduled {

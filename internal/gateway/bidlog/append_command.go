@@ -17,18 +17,20 @@ const (
 	appendPrefixSize = coordinateSize + 2
 )
 
-func encodeAppend(submissions []*Submission) []byte {
-	size, sequence := 1+8, uint64(math.MaxUint64)
+// encodeAppend returns the command for submissions, and its suffix that is the body of a commandAppend.
+func encodeAppend(submissions []*Submission) (command, body []byte) {
+	header := encodeAppendHeader(submissions)
+	size, sequence := len(header)+8, uint64(math.MaxUint64)
 	for _, submission := range submissions {
 		size, sequence = size+appendPrefixSize+len(submission.Sealed.Bytes()), min(sequence, submission.absence.sequence)
 	}
-	command := appendUint64(append(make([]byte, 0, size), commandAppend), sequence)
+	command = appendUint64(append(make([]byte, 0, size), header...), sequence)
 	for _, submission := range submissions {
 		sealed := submission.Sealed.Bytes()
 		command = append(command, submission.Point[coordinateSize:]...)
 		command = append(binary.BigEndian.AppendUint16(command, uint16(len(sealed))), sealed...)
 	}
-	return command
+	return command, command[len(header):]
 }
 
 type appendItem struct {
@@ -70,8 +72,8 @@ type ownAppend struct {
 
 // encodeCommand returns the command for submissions, whose bids it remembers until the call of forget.
 func (o *ownAppends) encodeCommand(submissions []*Submission) (command []byte, forget func()) {
-	command = encodeAppend(submissions)
-	own := &ownAppend{body: command[1:], items: make([]appendItem, len(submissions))}
+	command, body := encodeAppend(submissions)
+	own := &ownAppend{body: body, items: make([]appendItem, len(submissions))}
 	rest := own.body[8:]
 	for i, submission := range submissions {
 		own.items[i] = appendItem{submission.Sealed, rest[:coordinateSize]}

@@ -56,8 +56,10 @@ const timelyOpeningRounds = 4
 func (m *Machine) applyClose(batch *pebble.Batch, item closeItem) error {
 	closed := max(m.progress.ClosedThrough, item.Triggered)
 	if m.progress.Format == SegmentFormat && closed > m.progress.ClosedThrough {
-		if err := deleteReservations(batch, m.progress.ClosedThrough+1, closed); err != nil {
-			return err
+		for _, prefix := range []byte{prefixReserved, prefixSession} {
+			if err := deleteRoundKeys(batch, prefix, m.progress.ClosedThrough+1, closed); err != nil {
+				return err
+			}
 		}
 	}
 	m.progress.ClosedThrough = closed

@@ -52,6 +52,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandExpire:             handleItems((*Machine).applyExpire),
 	commandSubmitAbsent:       (*Machine).applySubmitAbsent,
 	commandAppend:             (*Machine).applyAppend,
+	commandAppendOrdered:      (*Machine).applyOrderedAppend,
 	commandSettle:             handleItems((*Machine).applySettle),
 	commandMigrate:            handleItems((*Machine).applyMigrate),
 	commandSetCutoff:          handleItems((*Machine).applySetCutoff),
@@ -90,4 +91,6 @@ func handleItems[T any](apply func(*Machine, *pebble.Batch, T) error) commandHan
 }
 
 // StoresBids reports whether command comes from Submit.
-func StoresBids(command []byte) bool { return len(command) > 0 && command[0] == commandAppend }
+func StoresBids(command []byte) bool {
+	return len(command) > 0 && (command[0] == commandAppend || command[0] == commandAppendOrdered)
+}

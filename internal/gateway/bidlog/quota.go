@@ -79,10 +79,10 @@ func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *open
 	return true, batch.Set(key, appendUint64(nil, count+1), nil)
 }
 
-// deleteReservations deletes the traders' counts in the rounds first to last, which are closing.
-func deleteReservations(batch *pebble.Batch, first, last network.Round) error {
+// deleteRoundKeys deletes the keys under prefix of the rounds first to last, which are closing.
+func deleteRoundKeys(batch *pebble.Batch, prefix byte, first, last network.Round) error {
 	var keys [][]byte
-	err := scanRange(batch, makeRoundKey(prefixReserved, first), makeRoundKey(prefixReserved, last+1), func(key, _ []byte) (bool, error) {
+	err := scanRange(batch, makeRoundKey(prefix, first), makeRoundKey(prefix, last+1), func(key, _ []byte) (bool, error) {
 		keys = append(keys, slices.Clone(key))
 		return true, nil
 	})

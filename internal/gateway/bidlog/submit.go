@@ -22,10 +22,11 @@ const verdictCheckAgain Verdict = 0xff
 // Submission is a bid whose signature, point and epoch a gateway has checked,
 // and whose round was not due when it arrived.
 type Submission struct {
-	Sealed  *bid.Sealed
-	Hash    network.Hash
-	Point   bid.Point
-	absence absence
+	Sealed   *bid.Sealed
+	Hash     network.Hash
+	Point    bid.Point
+	Position Position
+	absence  absence
 }
 
 // absence describes the state in which ReadAdmissionStatuses did not find a bid's ID. It is zero otherwise.
@@ -115,6 +116,10 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 }
 
 func (m *Machine) applyAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
+	return m.appendBids(batch, body, &sessionOrder{})
+}
+
+func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrder) ([]byte, error) {
 	absentSequence, items := m.ownAppends.decodeCommand(body)
 	if len(items) == 0 || m.progress.Format == LegacyFormat {
 		return nil, nil
@@ -132,8 +137,15 @@ func (m *Machine) applyAppend(batch *pebble.Batch, body []byte) ([]byte, error) 
 			verdicts[i] = byte(verdictCheckAgain)
 			continue
 		}
-		verdict, open, err := m.admitBid(batch, item.sealed, m.getNewBidStatus(&m.progress, item.sealed))
-		if err == nil && open != nil {
+		status := m.getNewBidStatus(&m.progress, item.sealed)
+		orderVerdict, last, err := order.checkPosition(batch, i, item)
+		if err != nil {
+			return nil, err
+		} else if status.Verdict == VerdictAdmissible && !m.retirement.IsRetiring {
+			status.Verdict = orderVerdict
+		}
+		verdict, open, err := m.admitBid(batch, item.sealed, status)
+		if order.recordVerdict(i, last, verdict); err == nil && open != nil {
 			stored.sequence, err = m.writeBid(batch, item, keys[i], open)
 			stored.value, mayBeStored[fingerprints[i]] = appendUint64(stored.value, fingerprints[i]), true
 		}
@@ -146,7 +158,7 @@ func (m *Machine) applyAppend(batch *pebble.Batch, body []byte) ([]byte, error) 
 		return verdicts, nil
 	}
 	return verdicts, errors.Join(
-		m.saveOpenRounds(batch), m.window.saveGroup(batch, stored), m.window.trim(batch, m.progress.ClosedThrough))
+		m.saveOpenRounds(batch), order.saveNumbers(batch), m.window.saveGroup(batch, stored), m.window.trim(batch, m.progress.ClosedThrough))
 }
 
 func (m *Machine) writeBid(batch *pebble.Batch, item appendItem, key idindex.Key, open *openRound) (sequence uint64, err error) {

@@ -24,6 +24,14 @@ const (
 	VerdictAdmissible
 )
 
+// The refusals of a bid with a Position, which are tested before VerdictRoundFull.
+const (
+	// VerdictPredecessorMissing asks the client to repeat the bid.
+	VerdictPredecessorMissing Verdict = iota + 20
+	// VerdictOvertaken means that the round holds a later bid of the session.
+	VerdictOvertaken
+)
+
 // The refusals that admission gives without the log.
 const (
 	VerdictMalformed Verdict = iota + 32
@@ -48,7 +56,7 @@ var ErrNotProposed = errors.New("not proposed")
 
 // AdmissionStatus is what a replica's state says about a bid.
 type AdmissionStatus struct {
-	// Verdict is never VerdictRoundFull, which only applying a bid decides.
+	// Verdict is never VerdictRoundFull or a refusal of a Position, which only applying a bid decides.
 	Verdict Verdict
 	// BidsPerSecond is the trader's rate limit, if Verdict is VerdictAdmissible.
 	BidsPerSecond uint32

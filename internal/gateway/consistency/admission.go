@@ -27,7 +27,7 @@ func (b *Barrier) ConfirmAdmission(ctx context.Context, admit func() ([]admissio
 		outcomes, err = admit()
 		for i := range outcomes {
 			// A recovery that knew nothing of a close could reopen its round, or commit a deposed leader's copy of the bid.
-			if outcome := &outcomes[i]; outcome.Verdict.IsStored() || outcome.Verdict == bidlog.VerdictTooLate {
+			if outcome := &outcomes[i]; outcome.Verdict.IsStored() || outcome.Verdict == bidlog.VerdictTooLate || outcome.Verdict == bidlog.VerdictOvertaken {
 				decided = append(decided, outcome)
 			} else if outcome.Verdict == bidlog.VerdictRoundFull {
 				decided, err = append(decided, outcome), cmp.Or(err, b.witness.RecordFullRound(outcome.Sealed.Round))

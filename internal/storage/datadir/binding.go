@@ -17,6 +17,9 @@ var bindingNames = [2]string{"tuvalo.binding", "tuvalo.binding.copy"}
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
+// RoleTrader binds the journal of a trader's session, whose NetworkID is its market's ID.
+const RoleTrader network.Role = "trader"
+
 // Binding names the node that owns a directory.
 type Binding struct {
 	NetworkID network.Hash
@@ -29,7 +32,7 @@ func (b Binding) encode() []byte {
 }
 
 func parseBinding(payload []byte) (Binding, error) {
-	if len(payload) < 64 || !slices.Contains(network.Roles, network.Role(payload[64:])) {
+	if len(payload) < 64 || !slices.Contains(append([]network.Role{RoleTrader}, network.Roles...), network.Role(payload[64:])) {
 		return Binding{}, fmt.Errorf("%w: malformed binding", ErrCorrupt)
 	}
 	return Binding{

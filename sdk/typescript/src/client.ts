@@ -3,6 +3,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { AbsenceProver } from "./absence.js";
 import { ACCEPT_INCOMPLETE_HEADERS, getAnchorStatus, omitDenials, reconcileAnchor } from "./anchor.js";
 import { BID_ID_SIZE, createSealFunction, isSignedForMarket, openBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
+import { type BidPage, fetchBidPage, type ListCursor, type ListEntry } from "./bid-list.js";
 import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
 import { Scope } from "./deadline.js";
@@ -27,6 +28,12 @@ const DEFAULT_TIMEOUT_MS = 10_000;
 const MAX_CUTOFF_WAIT_MS = 5000;
 /** How long a call waits for a round before it asks whether the local clock is fast. */
 const CLOCK_QUERY_DELAY_MS = 2500;
+/** Covers the spacing of batches and short pauses. */
+const NEXT_ROUND_SLACK_MS = 25;
+/** That of four regions. A gateway's needed margin is a maximum, which one election inflates for a minute. */
+const MAX_FIRST_LATENCY_MS = 200;
+/** A client's first encapsulation also verifies the epoch and compiles the pairing code. */
+const FIRST_ENCAPSULATION_MS = 400;
 const MAX_CACHED_ROUNDS = 64;
 const MAX_CACHED_ROUNDS_PER_TRADER = 8;
 
@@ -44,6 +51,11 @@ export interface CheckOptions extends CallOptions {
   acceptIncomplete?: boolean;
   /** Lets the saved result prove that its round is unanchored. Verifiers from before denials refuse such a result. */
   includeDenials?: boolean;
+}
+
+export interface ListOptions extends CallOptions {
+  /** Yields each round's bids once that round has closed, without an end, and by default without a timeout. Otherwise the list includes the open rounds. */
+  follow?: boolean;
 }
 
 export interface ClientOptions {
@@ -90,6 +102,8 @@ export class Client {
   readonly #triggers: TriggerTracker;
   readonly #statusBatchers = new Map<string, QueryBatcher<TimedStatus>>();
   readonly #encapsulators = new Map<number, Encapsulator>();
+  /** How long the latest first encapsulation for a round took. */
+  #encapsulationMs = FIRST_ENCAPSULATION_MS;
   /** Their bid keys cannot be extracted from Web Crypto. */
   readonly #sealFunctions = new WeakMap<TraderKey, Map<number, SealPlaintext>>();
 
@@ -129,12 +143,28 @@ export class Client {
    */
   async findRoundAfter(offset: number, options?: CallOptions): Promise<number> {
     readInteger("offset", offset, 0, Number.MAX_SAFE_INTEGER);
+    return this.#findRoundAfter(offset, options, () => 0);
+  }
+
+  /**
+   * Returns the first round that a bid can still reach if it is sealed and submitted now. Unlike `findRoundAfter(1)`, it skips a round
+   * whose cutoff is nearer than this client's bids take to be sealed and stored. A fault can still make the bid too late.
+   */
+  async findNextRound(options?: CallOptions): Promise<number> {
+    return this.#findRoundAfter(1, options, ({ status, latencyMs }) => {
+      // A close and its offer cross the same links as a bid and its probe.
+      const submissionMs = this.#submitter.highLatencyMs || latencyMs + Math.min(status.neededMarginMs, MAX_FIRST_LATENCY_MS);
+      return this.#encapsulationMs + submissionMs + NEXT_ROUND_SLACK_MS;
+    });
+  }
+
+  async #findRoundAfter(offset: number, options: CallOptions | undefined, estimateDelayMs: (answer: TimedStatus) => number): Promise<number> {
     const cutoffWaitMs = Math.min(MAX_CUTOFF_WAIT_MS, (options?.timeoutMs ?? DEFAULT_TIMEOUT_MS) / 2);
     const query = async (scope: Scope) => this.#schedule.confirmTrigger(scope, await this.#schedule.fetchStatusWithCutoff(scope, cutoffWaitMs));
     const fetchAnswer = (scope: Scope) => (offset > 0 ? this.#triggers.waitConclusiveStatus(scope, query) : this.#schedule.fetchTrigger(scope));
     const answer = await this.#run(options, (scope) => this.#getStatusBatcher(offset > 0, cutoffWaitMs).runQuery(scope, fetchAnswer));
     const { status } = answer;
-    const cutoffRound = offset > 0 ? Math.max(this.#schedule.estimateCutoffRound(answer, this.#submitter.sendMarginMs), this.#triggers.recordStatus(answer)) : 0;
+    const cutoffRound = offset > 0 ? Math.max(this.#schedule.estimateCutoffRound(answer, this.#submitter.sendMarginMs, estimateDelayMs(answer)), this.#triggers.recordStatus(answer)) : 0;
     const current = Math.max(Number(status.triggeredRound), Number(status.firstScheduledRound) - 1, cutoffRound);
     return this.#genesis.checkRound(current + offset);
   }
@@ -239,6 +269,19 @@ export class Client {
         return { receipt, closedRound: Number(answer.closedRound), expiredRound: Number(answer.expiredRound) };
       });
     });
+  }
+
+  /**
+   * Yields the verified receipt of each of the trader's bids from round `from` on, by round and then in the round's order.
+   * It has every bid that was acknowledged before the call, or yields a gap for its round. The timeout applies to each page.
+   */
+  async *listBids(trader: TraderKey, from: RoundOrTime, { follow = false, timeoutMs = follow ? Infinity : undefined, signal }: ListOptions = {}): AsyncGenerator<ListEntry, void> {
+    for (let next: ListCursor | undefined = { round: this.#resolveRound(from), index: 0n }; next; ) {
+      const start: ListCursor = next;
+      const page: BidPage = await this.#run({ timeoutMs, signal }, (scope) => fetchBidPage(this.#nodes, scope, trader, start, follow));
+      yield* page.entries;
+      next = page.next;
+    }
   }
 
   /**
@@ -394,11 +437,14 @@ export class Client {
   async #encapsulate(trader: TraderKey, round: number, options: CallOptions | undefined): Promise<SealPlaintext> {
     const entry = await this.#run(options, (scope) => this.#schedule.getEntry(scope, round));
     let encapsulator = this.#encapsulators.get(round);
+    const [isFirst, startMs] = [!encapsulator, performance.now()];
     if (!encapsulator) {
       if (this.#encapsulators.size === MAX_CACHED_ROUNDS) this.#encapsulators.delete(Math.min(...this.#encapsulators.keys()));
       encapsulator = new Encapsulator(entry.publicKey, round);
       this.#encapsulators.set(round, encapsulator);
     }
-    return createSealFunction(this.#nodes.chain, entry, round, trader, encapsulator.encapsulate());
+    const encapsulation = encapsulator.encapsulate();
+    if (isFirst) this.#encapsulationMs = performance.now() - startMs;
+    return createSealFunction(this.#nodes.chain, entry, round, trader, encapsulation);
   }
 }

@@ -41,7 +41,8 @@ export function readSavedReceipt(saved: string | object): SavedReceipt {
     holder = readFields({ receipt, sealed });
   }
   const { receipt, ...surroundings } = holder;
-  const { triggerTime, ...fields } = readFields(receipt);
+  // Nobody signs the client ID of `tuvalo bid stream`.
+  const { triggerTime, clientId: _clientId, ...fields } = readFields(receipt);
   const missing = REQUIRED_FIELDS.find((name) => !(name in fields));
   if (missing) throw new TypeError(`the value is not a receipt: it has no field ${missing}`);
   return { receipt: decodeReceipt(readMessage(ReceiptSchema, fields)), triggerTime, surroundings };

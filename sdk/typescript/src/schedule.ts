@@ -79,12 +79,12 @@ export class Schedule {
     });
   }
 
-  /** Returns the highest round that is past its cutoff now. The gateway may lag, and the queries that followed its answer took time. */
-  estimateCutoffRound({ status, receivedAtMs }: TimedStatus, sendMarginMs: number): number {
+  /** Returns the highest round that is past its cutoff in `delayMs`. The gateway may lag, and the queries that followed its answer took time. */
+  estimateCutoffRound({ status, receivedAtMs }: TimedStatus, sendMarginMs: number, delayMs: number): number {
     const [{ genesis }, { triggeredRound, triggerAgeMs, cutoffRound, cutoffMarginMs }] = [this.nodes.chain, status];
-    if (triggeredRound === 0n || triggerAgeMs === undefined) return Number(cutoffRound);
+    if (triggeredRound === 0n || triggerAgeMs === undefined) return Number(cutoffRound) + Math.ceil(delayMs / genesis.periodMs);
     const networkTimeMs = genesis.getTriggerTimeMs(Number(triggeredRound)) + Number(triggerAgeMs) + performance.now() - receivedAtMs;
-    return Math.max(Number(cutoffRound), genesis.getDueRound(networkTimeMs + Math.max(cutoffMarginMs, sendMarginMs)));
+    return Math.max(Number(cutoffRound), genesis.getDueRound(networkTimeMs + delayMs + Math.max(cutoffMarginMs, sendMarginMs)));
   }
 
   /** An unready follower may have an old margin. The leader's is current whatever else fails, such as the keypers. */

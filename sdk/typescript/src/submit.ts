@@ -87,6 +87,8 @@ export class Submitter {
   readonly #window = new UploadWindow();
   /** A moving average. The hedge delay grows with it, so that overload is not multiplied. */
   #meanLatencyMs = 0;
+  /** A time that few requests exceed, or 0 before the first answer. It rises faster than it falls. */
+  highLatencyMs = 0;
   /** Falls when a proxy refuses a smaller request. */
   #maxBatchBytes = MAX_BATCH_BYTES;
   #warnedAtMs = -Infinity;
@@ -184,7 +186,10 @@ export class Submitter {
     const response = await this.#uploadBids(gateway, signal, sent, waiting);
     if (!response) return this.#sendRequest(gateway, signal, waiting);
     const { verdicts, incompleteRounds } = response;
-    this.#meanLatencyMs += (performance.now() - startMs - this.#meanLatencyMs) / 16;
+    const latencyMs = performance.now() - startMs;
+    this.#meanLatencyMs += (latencyMs - this.#meanLatencyMs) / 16;
+    this.highLatencyMs ||= latencyMs;
+    this.highLatencyMs += (latencyMs - this.highLatencyMs) / (latencyMs > this.highLatencyMs ? 4 : 16);
     this.#warnOfIncompleteRound(incompleteRounds[0]);
     const checkSigner = (signer: string) => this.nodes.requireCurrentGateway(gateway, signal, signer);
     // verifyAnswer may repeat its function, and a refusal must be counted only once.

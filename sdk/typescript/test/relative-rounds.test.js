@@ -20,7 +20,7 @@ function encodeStatus(fields) {
 }
 
 /** The local clock is far ahead of round 5, so the client also asks the registry nodes. */
-function findNextRound(answerAsGateway, answerAsOtherNode = encodeStatus) {
+function findFirstOpenRound(answerAsGateway, answerAsOtherNode = encodeStatus) {
   let requestCount = 0;
   const fetch = async (url, { signal }) => {
     if (!url.endsWith("/GetStatus")) return UNAVAILABLE();
@@ -34,19 +34,25 @@ for (const [name, answerEarly] of Object.entries({
   "have not caught up": () => encodeStatus({ raftState: "recovering", problems: ["the replica has not caught up"], cutoffRound: 5n }),
 })) {
   test(`findRoundAfter waits while all gateways ${name}`, async () => {
-    const round = await findNextRound((requestCount) => (requestCount <= 20 ? answerEarly() : encodeStatus(GATEWAY_FIELDS)));
+    const round = await findFirstOpenRound((requestCount) => (requestCount <= 20 ? answerEarly() : encodeStatus(GATEWAY_FIELDS)));
     assert.ok(round >= 16, `round ${round} is closed`);
   });
 }
 
 test("findRoundAfter adds the margin to the trigger of a registry node that is ahead of the gateway", async () => {
-  const round = await findNextRound(() => encodeStatus(GATEWAY_FIELDS), () => encodeStatus({ triggeredRound: 7n }));
+  const round = await findFirstOpenRound(() => encodeStatus(GATEWAY_FIELDS), () => encodeStatus({ triggeredRound: 7n }));
   assert.ok(round >= 18, `round ${round} is closed`);
+});
+
+test("findNextRound skips a round whose cutoff is nearer than a bid takes", async () => {
+  const fetch = async (url) => (url.endsWith("/GetStatus") ? encodeStatus({ ...GATEWAY_FIELDS, triggerAgeMs: BigInt(periodMs - 500), neededMarginMs: 150 }) : UNAVAILABLE());
+  const round = await new Client(genesis, { fetch }).findNextRound({ timeoutMs: 60_000 });
+  assert.ok(round >= 17, `round ${round} closes within 500 ms`);
 });
 
 test("findRoundAfter includes its wait for silent registry nodes", async () => {
   const staySilent = (_fields, signal) => new Promise((_resolve, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
-  const round = await findNextRound(() => encodeStatus({ ...GATEWAY_FIELDS, triggerAgeMs: BigInt(periodMs - 100) }), staySilent);
+  const round = await findFirstOpenRound(() => encodeStatus({ ...GATEWAY_FIELDS, triggerAgeMs: BigInt(periodMs - 100) }), staySilent);
   assert.ok(round >= 17, `round ${round} is closed`);
 });
 

@@ -43,6 +43,8 @@ const (
 	BidServiceSubmitBidsProcedure = "/tuvalo.v1.BidService/SubmitBids"
 	// BidServiceLookupBidProcedure is the fully-qualified name of the BidService's LookupBid RPC.
 	BidServiceLookupBidProcedure = "/tuvalo.v1.BidService/LookupBid"
+	// BidServiceListBidsProcedure is the fully-qualified name of the BidService's ListBids RPC.
+	BidServiceListBidsProcedure = "/tuvalo.v1.BidService/ListBids"
 	// BidServiceGetInclusionProcedure is the fully-qualified name of the BidService's GetInclusion RPC.
 	BidServiceGetInclusionProcedure = "/tuvalo.v1.BidService/GetInclusion"
 	// BidServiceGetBidRootProcedure is the fully-qualified name of the BidService's GetBidRoot RPC.
@@ -85,6 +87,8 @@ type BidServiceClient interface {
 	SubmitBids(context.Context, *connect.Request[v1.SubmitBidsRequest]) (*connect.Response[v1.SubmitBidsResponse], error)
 	// Looks up the outcome of a submission.
 	LookupBid(context.Context, *connect.Request[v1.LookupBidRequest]) (*connect.Response[v1.LookupBidResponse], error)
+	// Returns one page of the receipts of a trader's own bids.
+	ListBids(context.Context, *connect.Request[v1.ListBidsRequest]) (*connect.Response[v1.ListBidsResponse], error)
 	// Waits until the round has closed, then shows that a bid hash is or is not in it.
 	GetInclusion(context.Context, *connect.Request[v1.GetInclusionRequest]) (*connect.Response[v1.GetInclusionResponse], error)
 	// Waits until the round has closed. Unlike an inclusion, a root outlasts the retention of its bids.
@@ -116,6 +120,12 @@ func NewBidServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(bidServiceMethods.ByName("LookupBid")),
 			connect.WithClientOptions(opts...),
 		),
+		listBids: connect.NewClient[v1.ListBidsRequest, v1.ListBidsResponse](
+			httpClient,
+			baseURL+BidServiceListBidsProcedure,
+			connect.WithSchema(bidServiceMethods.ByName("ListBids")),
+			connect.WithClientOptions(opts...),
+		),
 		getInclusion: connect.NewClient[v1.GetInclusionRequest, v1.GetInclusionResponse](
 			httpClient,
 			baseURL+BidServiceGetInclusionProcedure,
@@ -143,6 +153,7 @@ func NewBidServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 type bidServiceClient struct {
 	submitBids   *connect.Client[v1.SubmitBidsRequest, v1.SubmitBidsResponse]
 	lookupBid    *connect.Client[v1.LookupBidRequest, v1.LookupBidResponse]
+	listBids     *connect.Client[v1.ListBidsRequest, v1.ListBidsResponse]
 	getInclusion *connect.Client[v1.GetInclusionRequest, v1.GetInclusionResponse]
 	getBidRoot   *connect.Client[v1.GetBidRootRequest, v1.GetBidRootResponse]
 	getBidHashes *connect.Client[v1.GetBidHashesRequest, v1.GetBidHashesResponse]
@@ -156,6 +167,11 @@ func (c *bidServiceClient) SubmitBids(ctx context.Context, req *connect.Request[
 // LookupBid calls tuvalo.v1.BidService.LookupBid.
 func (c *bidServiceClient) LookupBid(ctx context.Context, req *connect.Request[v1.LookupBidRequest]) (*connect.Response[v1.LookupBidResponse], error) {
 	return c.lookupBid.CallUnary(ctx, req)
+}
+
+// ListBids calls tuvalo.v1.BidService.ListBids.
+func (c *bidServiceClient) ListBids(ctx context.Context, req *connect.Request[v1.ListBidsRequest]) (*connect.Response[v1.ListBidsResponse], error) {
+	return c.listBids.CallUnary(ctx, req)
 }
 
 // GetInclusion calls tuvalo.v1.BidService.GetInclusion.
@@ -181,6 +197,8 @@ type BidServiceHandler interface {
 	SubmitBids(context.Context, *connect.Request[v1.SubmitBidsRequest]) (*connect.Response[v1.SubmitBidsResponse], error)
 	// Looks up the outcome of a submission.
 	LookupBid(context.Context, *connect.Request[v1.LookupBidRequest]) (*connect.Response[v1.LookupBidResponse], error)
+	// Returns one page of the receipts of a trader's own bids.
+	ListBids(context.Context, *connect.Request[v1.ListBidsRequest]) (*connect.Response[v1.ListBidsResponse], error)
 	// Waits until the round has closed, then shows that a bid hash is or is not in it.
 	GetInclusion(context.Context, *connect.Request[v1.GetInclusionRequest]) (*connect.Response[v1.GetInclusionResponse], error)
 	// Waits until the round has closed. Unlike an inclusion, a root outlasts the retention of its bids.
@@ -206,6 +224,12 @@ func NewBidServiceHandler(svc BidServiceHandler, opts ...connect.HandlerOption) 
 		BidServiceLookupBidProcedure,
 		svc.LookupBid,
 		connect.WithSchema(bidServiceMethods.ByName("LookupBid")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bidServiceListBidsHandler := connect.NewUnaryHandler(
+		BidServiceListBidsProcedure,
+		svc.ListBids,
+		connect.WithSchema(bidServiceMethods.ByName("ListBids")),
 		connect.WithHandlerOptions(opts...),
 	)
 	bidServiceGetInclusionHandler := connect.NewUnaryHandler(
@@ -234,6 +258,8 @@ func NewBidServiceHandler(svc BidServiceHandler, opts ...connect.HandlerOption) 
 			bidServiceSubmitBidsHandler.ServeHTTP(w, r)
 		case BidServiceLookupBidProcedure:
 			bidServiceLookupBidHandler.ServeHTTP(w, r)
+		case BidServiceListBidsProcedure:
+			bidServiceListBidsHandler.ServeHTTP(w, r)
 		case BidServiceGetInclusionProcedure:
 			bidServiceGetInclusionHandler.ServeHTTP(w, r)
 		case BidServiceGetBidRootProcedure:
@@ -255,6 +281,10 @@ func (UnimplementedBidServiceHandler) SubmitBids(context.Context, *connect.Reque
 
 func (UnimplementedBidServiceHandler) LookupBid(context.Context, *connect.Request[v1.LookupBidRequest]) (*connect.Response[v1.LookupBidResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.BidService.LookupBid is not implemented"))
+}
+
+func (UnimplementedBidServiceHandler) ListBids(context.Context, *connect.Request[v1.ListBidsRequest]) (*connect.Response[v1.ListBidsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.BidService.ListBids is not implemented"))
 }
 
 func (UnimplementedBidServiceHandler) GetInclusion(context.Context, *connect.Request[v1.GetInclusionRequest]) (*connect.Response[v1.GetInclusionResponse], error) {

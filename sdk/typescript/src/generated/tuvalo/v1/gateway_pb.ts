@@ -10,13 +10,15 @@ import type { Anchor, Attestation, Release, RoundAnchorStatus, SignedBidSet, Vot
 import { file_tuvalo_v1_network } from "./network_pb.js";
 import type { ScheduleRecords } from "./node_pb.js";
 import { file_tuvalo_v1_node } from "./node_pb.js";
+import type { IncompleteRounds } from "./recovery_pb.js";
+import { file_tuvalo_v1_recovery } from "./recovery_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file tuvalo/v1/gateway.proto.
  */
 export const file_tuvalo_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxIj8KEVN1Ym1pdEJpZHNSZXF1ZXN0EgwKBGJpZHMYASADKAwSHAoUYWNjZXB0X3JlY2VpcHRfcGF0aHMYAiABKAgiVQoSU3VibWl0Qmlkc1Jlc3BvbnNlEiQKCHZlcmRpY3RzGAEgAygLMhIudHV2YWxvLnYxLlZlcmRpY3QSGQoRaW5jb21wbGV0ZV9yb3VuZHMYKCADKAQiYgoHVmVyZGljdBIlCgdyZWNlaXB0GAEgASgLMhIudHV2YWxvLnYxLlJlY2VpcHRIABIlCgdyZWZ1c2FsGAIgASgLMhIudHV2YWxvLnYxLlJlZnVzYWxIAEIJCgdvdXRjb21lIqMBCgdSZWNlaXB0Eg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEg4KBnRyYWRlchgDIAEoDBIOCgZiaWRfaWQYBCABKAwSEAoIYmlkX2hhc2gYBSABKAwSDwoHZ2F0ZXdheRgGIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgHIAEoBBIRCglzaWduYXR1cmUYCCABKAwSDAoEcGF0aBgJIAEoDCKDAQoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEEh8KBWxpbWl0GAQgASgOMhAudHV2YWxvLnYxLkxpbWl0IkUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiZQoRTG9va3VwQmlkUmVzcG9uc2USIwoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0EhQKDGNsb3NlZF9yb3VuZBgCIAEoBBIVCg1leHBpcmVkX3JvdW5kGAMgASgEIpABCgdCaWRSb290Eg0KBXJvdW5kGAEgASgEEhEKCWJpZF9jb3VudBgCIAEoBBIMCgRyb290GAMgASgMEg8KB2dhdGV3YXkYBCABKAwSFgoOcm9zdGVyX3ZlcnNpb24YBSABKAQSEQoJc2lnbmF0dXJlGAYgASgMEhkKEW1heV9iZV9pbmNvbXBsZXRlGAcgASgIIiIKEUdldEJpZFJvb3RSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEIjYKEkdldEJpZFJvb3RSZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QiOQoTR2V0QmlkSGFzaGVzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBITCgtmaXJzdF9pbmRleBgCIAEoBCIqChRHZXRCaWRIYXNoZXNSZXNwb25zZRISCgpiaWRfaGFzaGVzGAEgAygMIjsKCk1lcmtsZUxlYWYSDQoFaW5kZXgYASABKAQSEAoIYmlkX2hhc2gYAiABKAwSDAoEcGF0aBgDIAMoDCJVChNHZXRJbmNsdXNpb25SZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEhAKCGJpZF9oYXNoGAIgASgMEh0KFWluY2x1ZGVfYW5jaG9yX3N0YXR1cxgDIAEoCCLrAQoUR2V0SW5jbHVzaW9uUmVzcG9uc2USIAoEcm9vdBgBIAEoCzISLnR1dmFsby52MS5CaWRSb290EiUKBmxlYXZlcxgCIAMoCzIVLnR1dmFsby52MS5NZXJrbGVMZWFmEiEKBmFuY2hvchgDIAEoCzIRLnR1dmFsby52MS5BbmNob3ISEAoIYmlkX2hhc2gYBCABKAwSMwoNYW5jaG9yX3N0YXR1cxgFIAEoDjIcLnR1dmFsby52MS5Sb3VuZEFuY2hvclN0YXR1cxIgCgdkZW5pYWxzGAYgAygLMg8udHV2YWxvLnYxLlZvdGUipwEKEEdldFByb29mc1JlcXVlc3QSEwoLZmlyc3Rfcm91bmQYASABKAQSDQoFY291bnQYAiABKA0SIgoaaW5jbHVkZV9sYXRlcl9hdHRlc3RhdGlvbnMYAyABKAgSFQoNb21pdF9iaWRfc2V0cxgEIAEoCBIVCg1vbWl0X3NjaGVkdWxlGAUgASgIEh0KFWluY2x1ZGVfYW5jaG9yX3N0YXR1cxgGIAEoCCI4ChNTdWJtaXRBbmNob3JSZXF1ZXN0EiEKBmFuY2hvchgBIAEoCzIRLnR1dmFsby52MS5BbmNob3IiFgoUU3VibWl0QW5jaG9yUmVzcG9uc2UiYwoRR2V0UHJvb2ZzUmVzcG9uc2USIAoGcHJvb2ZzGAEgAygLMhAudHV2YWxvLnYxLlByb29mEiwKCHNjaGVkdWxlGAIgASgLMhoudHV2YWxvLnYxLlNjaGVkdWxlUmVjb3JkcyLdAgoFUHJvb2YSIwoHcmVsZWFzZRgBIAEoCzISLnR1dmFsby52MS5SZWxlYXNlEiwKDGF0dGVzdGF0aW9ucxgCIAMoCzIWLnR1dmFsby52MS5BdHRlc3RhdGlvbhIyChJsYXRlcl9hdHRlc3RhdGlvbnMYAyADKAsyFi50dXZhbG8udjEuQXR0ZXN0YXRpb24SIQoGYW5jaG9yGAQgASgLMhEudHV2YWxvLnYxLkFuY2hvchIrCg9pbmNvbXBsZXRlX3Jvb3QYBSABKAsyEi50dXZhbG8udjEuQmlkUm9vdBImCgtsb3N0X2FuY2hvchgGIAEoCzIRLnR1dmFsby52MS5BbmNob3ISMwoNYW5jaG9yX3N0YXR1cxgUIAEoDjIcLnR1dmFsby52MS5Sb3VuZEFuY2hvclN0YXR1cxIgCgdkZW5pYWxzGBUgAygLMg8udHV2YWxvLnYxLlZvdGUiRwoQT3BlblJvdW5kUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIOCgZzdHJpcGUYAiABKA0SFAoMc3RyaXBlX2NvdW50GAMgASgNImEKEU9wZW5Sb3VuZFJlc3BvbnNlEiIKBGJpZHMYASADKAsyFC50dXZhbG8udjEuT3BlbmVkQmlkEigKB3N1bW1hcnkYAiABKAsyFy50dXZhbG8udjEuUm91bmRTdW1tYXJ5Im4KCU9wZW5lZEJpZBINCgVpbmRleBgBIAEoBBIOCgZ0cmFkZXIYAiABKAwSDgoGYmlkX2lkGAMgASgMEhAKCGJpZF9oYXNoGAQgASgMEg8KB2ludmFsaWQYBSABKAgSDwoHcGF5bG9hZBgGIAEoDCKTAgoMUm91bmRTdW1tYXJ5EiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIgCgRyb290GAIgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSGAoQc3RyaXBlX2JpZF9jb3VudBgDIAEoBBIoCgdiaWRfc2V0GAQgASgLMhcudHV2YWxvLnYxLlNpZ25lZEJpZFNldBIhCgZhbmNob3IYBSABKAsyES50dXZhbG8udjEuQW5jaG9yEjMKDWFuY2hvcl9zdGF0dXMYBiABKA4yHC50dXZhbG8udjEuUm91bmRBbmNob3JTdGF0dXMSIAoHZGVuaWFscxgHIAMoCzIPLnR1dmFsby52MS5Wb3RlIksKFFN0cmVhbUJpZEtleXNSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg4KBnN0cmlwZRgCIAEoDRIUCgxzdHJpcGVfY291bnQYAyABKA0idQoVU3RyZWFtQmlkS2V5c1Jlc3BvbnNlEhMKC3NlYWxlZF9iaWRzGAEgAygMEg8KB2luZGV4ZXMYAiADKAQSDAoEa2V5cxgDIAEoDBIoCgdzdW1tYXJ5GAQgASgLMhcudHV2YWxvLnYxLlJvdW5kU3VtbWFyeSJGChFHZXRCaWRLZXlzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIPCgdpbmRleGVzGAIgAygEEhEKCHNlcXVlbmNlGIcBIAEoDSIiChJHZXRCaWRLZXlzUmVzcG9uc2USDAoEa2V5cxgBIAEoDCIzCgZUcmFkZXISEAoIaWRlbnRpdHkYASABKAwSFwoPYmlkc19wZXJfc2Vjb25kGAIgASgNImEKFEVucm9sbFRyYWRlcnNSZXF1ZXN0EiIKB3RyYWRlcnMYASADKAsyES50dXZhbG8udjEuVHJhZGVyEiUKBWd1YXJkGAIgASgLMhYudHV2YWxvLnYxLkNoYW5nZUd1YXJkIkAKFUVucm9sbFRyYWRlcnNSZXNwb25zZRInCgZyZXN1bHQYASABKAsyFy50dXZhbG8udjEuQ2hhbmdlUmVzdWx0IjgKC0NoYW5nZUd1YXJkEhEKCWNoYW5nZV9pZBgBIAEoDBIWCg5rbm93bl9yZXZpc2lvbhgCIAEoBCJICgxDaGFuZ2VSZXN1bHQSEAoIcmV2aXNpb24YASABKAQSEAoIY29uZmxpY3QYAiABKAgSFAoMd2FzX2Vucm9sbGVkGAMgAygIIlEKFFJldm9rZVRyYWRlcnNSZXF1ZXN0EhIKCmlkZW50aXRpZXMYASADKAwSJQoFZ3VhcmQYAiABKAsyFi50dXZhbG8udjEuQ2hhbmdlR3VhcmQiQAoVUmV2b2tlVHJhZGVyc1Jlc3BvbnNlEicKBnJlc3VsdBgBIAEoCzIXLnR1dmFsby52MS5DaGFuZ2VSZXN1bHQiIwoSTGlzdFRyYWRlcnNSZXF1ZXN0Eg0KBWFmdGVyGAEgASgMIjkKE0xpc3RUcmFkZXJzUmVzcG9uc2USIgoHdHJhZGVycxgBIAMoCzIRLnR1dmFsby52MS5UcmFkZXIiPQoWU2V0Q3V0b2ZmTWFyZ2luUmVxdWVzdBIRCgltYXJnaW5fbXMYASABKA0SEAoIcmV2aXNpb24YAiABKAQiPgoXU2V0Q3V0b2ZmTWFyZ2luUmVzcG9uc2USEQoJbWFyZ2luX21zGAEgASgNEhAKCHJldmlzaW9uGAIgASgEKl4KBUxpbWl0EhUKEUxJTUlUX1VOU1BFQ0lGSUVEEAASEAoMTElNSVRfVFJBREVSEAESFgoSTElNSVRfR0FURVdBWV9MT0FEEAISFAoQTElNSVRfRElTS19TUEFDRRADKqYECg1SZWZ1c2FsUmVhc29uEh4KGlJFRlVTQUxfUkVBU09OX1VOU1BFQ0lGSUVEEAASHAoYUkVGVVNBTF9SRUFTT05fTUFMRk9STUVEEAESHAoYUkVGVVNBTF9SRUFTT05fT1ZFUlNJWkVEEAISIAocUkVGVVNBTF9SRUFTT05fQkFEX1NJR05BVFVSRRADEh8KG1JFRlVTQUxfUkVBU09OX05PVF9FTlJPTExFRBAEEh4KGlJFRlVTQUxfUkVBU09OX1VOU0NIRURVTEVEEAUSHgoaUkVGVVNBTF9SRUFTT05fV1JPTkdfRVBPQ0gQBhIbChdSRUZVU0FMX1JFQVNPTl9UT09fTEFURRAHEh4KGlJFRlVTQUxfUkVBU09OX0lEX0NPTkZMSUNUEAgSHwobUkVGVVNBTF9SRUFTT05fUkFURV9MSU1JVEVEEAkSHQoZUkVGVVNBTF9SRUFTT05fUk9VTkRfRlVMTBAKEhoKFlJFRlVTQUxfUkVBU09OX0VYUElSRUQQCxIqCiZSRUZVU0FMX1JFQVNPTl9JTkNPTVBMRVRFX1JPVU5EX0NMT1NFRBBuEigKJFJFRlVTQUxfUkVBU09OX0lOQ09NUExFVEVfUk9VTkRfRlVMTBBvEiIKHlJFRlVTQUxfUkVBU09OX01BUktFVF9SRVRJUklORxAyEiMKH1JFRlVTQUxfUkVBU09OX1JPVU5EX1NIQVJFX1VTRUQQWjKWAwoKQmlkU2VydmljZRJJCgpTdWJtaXRCaWRzEhwudHV2YWxvLnYxLlN1Ym1pdEJpZHNSZXF1ZXN0Gh0udHV2YWxvLnYxLlN1Ym1pdEJpZHNSZXNwb25zZRJGCglMb29rdXBCaWQSGy50dXZhbG8udjEuTG9va3VwQmlkUmVxdWVzdBocLnR1dmFsby52MS5Mb29rdXBCaWRSZXNwb25zZRJPCgxHZXRJbmNsdXNpb24SHi50dXZhbG8udjEuR2V0SW5jbHVzaW9uUmVxdWVzdBofLnR1dmFsby52MS5HZXRJbmNsdXNpb25SZXNwb25zZRJOCgpHZXRCaWRSb290EhwudHV2YWxvLnYxLkdldEJpZFJvb3RSZXF1ZXN0Gh0udHV2YWxvLnYxLkdldEJpZFJvb3RSZXNwb25zZSIDkAIBElQKDEdldEJpZEhhc2hlcxIeLnR1dmFsby52MS5HZXRCaWRIYXNoZXNSZXF1ZXN0Gh8udHV2YWxvLnYxLkdldEJpZEhhc2hlc1Jlc3BvbnNlIgOQAgEyrAEKDFByb29mU2VydmljZRJLCglHZXRQcm9vZnMSGy50dXZhbG8udjEuR2V0UHJvb2ZzUmVxdWVzdBocLnR1dmFsby52MS5HZXRQcm9vZnNSZXNwb25zZSIDkAIBEk8KDFN1Ym1pdEFuY2hvchIeLnR1dmFsby52MS5TdWJtaXRBbmNob3JSZXF1ZXN0Gh8udHV2YWxvLnYxLlN1Ym1pdEFuY2hvclJlc3BvbnNlMswECg9FeGNoYW5nZVNlcnZpY2USSAoJT3BlblJvdW5kEhsudHV2YWxvLnYxLk9wZW5Sb3VuZFJlcXVlc3QaHC50dXZhbG8udjEuT3BlblJvdW5kUmVzcG9uc2UwARJUCg1TdHJlYW1CaWRLZXlzEh8udHV2YWxvLnYxLlN0cmVhbUJpZEtleXNSZXF1ZXN0GiAudHV2YWxvLnYxLlN0cmVhbUJpZEtleXNSZXNwb25zZTABEkkKCkdldEJpZEtleXMSHC50dXZhbG8udjEuR2V0QmlkS2V5c1JlcXVlc3QaHS50dXZhbG8udjEuR2V0QmlkS2V5c1Jlc3BvbnNlElIKDUVucm9sbFRyYWRlcnMSHy50dXZhbG8udjEuRW5yb2xsVHJhZGVyc1JlcXVlc3QaIC50dXZhbG8udjEuRW5yb2xsVHJhZGVyc1Jlc3BvbnNlElIKDVJldm9rZVRyYWRlcnMSHy50dXZhbG8udjEuUmV2b2tlVHJhZGVyc1JlcXVlc3QaIC50dXZhbG8udjEuUmV2b2tlVHJhZGVyc1Jlc3BvbnNlEkwKC0xpc3RUcmFkZXJzEh0udHV2YWxvLnYxLkxpc3RUcmFkZXJzUmVxdWVzdBoeLnR1dmFsby52MS5MaXN0VHJhZGVyc1Jlc3BvbnNlElgKD1NldEN1dG9mZk1hcmdpbhIhLnR1dmFsby52MS5TZXRDdXRvZmZNYXJnaW5SZXF1ZXN0GiIudHV2YWxvLnYxLlNldEN1dG9mZk1hcmdpblJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM", [file_tuvalo_v1_network, file_tuvalo_v1_node]);
+  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxImoKEVN1Ym1pdEJpZHNSZXF1ZXN0EgwKBGJpZHMYASADKAwSHAoUYWNjZXB0X3JlY2VpcHRfcGF0aHMYAiABKAgSKQoJcG9zaXRpb25zGGQgAygLMhYudHV2YWxvLnYxLkJpZFBvc2l0aW9uIkYKC0JpZFBvc2l0aW9uEhIKCnNlc3Npb25faWQYASABKAYSDgoGbnVtYmVyGAIgASgEEhMKC3ByZWRlY2Vzc29yGAMgASgEImkKElN1Ym1pdEJpZHNSZXNwb25zZRIkCgh2ZXJkaWN0cxgBIAMoCzISLnR1dmFsby52MS5WZXJkaWN0EhkKEWluY29tcGxldGVfcm91bmRzGCggAygEEhIKCmlzX29yZGVyZWQYZCABKAgiYgoHVmVyZGljdBIlCgdyZWNlaXB0GAEgASgLMhIudHV2YWxvLnYxLlJlY2VpcHRIABIlCgdyZWZ1c2FsGAIgASgLMhIudHV2YWxvLnYxLlJlZnVzYWxIAEIJCgdvdXRjb21lIqMBCgdSZWNlaXB0Eg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEg4KBnRyYWRlchgDIAEoDBIOCgZiaWRfaWQYBCABKAwSEAoIYmlkX2hhc2gYBSABKAwSDwoHZ2F0ZXdheRgGIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgHIAEoBBIRCglzaWduYXR1cmUYCCABKAwSDAoEcGF0aBgJIAEoDCKDAQoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEEh8KBWxpbWl0GAQgASgOMhAudHV2YWxvLnYxLkxpbWl0IkUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiZQoRTG9va3VwQmlkUmVzcG9uc2USIwoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0EhQKDGNsb3NlZF9yb3VuZBgCIAEoBBIVCg1leHBpcmVkX3JvdW5kGAMgASgEInYKD0xpc3RCaWRzUmVxdWVzdBIOCgZ0cmFkZXIYASABKAwSEwoLZmlyc3Rfcm91bmQYAiABKAQSEwoLZmlyc3RfaW5kZXgYAyABKAQSEQoJc2lnbmF0dXJlGAQgASgMEhYKDndhaXRfZm9yX2Nsb3NlGAUgASgIIsUBChBMaXN0Qmlkc1Jlc3BvbnNlEiQKCHJlY2VpcHRzGAEgAygLMhIudHV2YWxvLnYxLlJlY2VpcHQSEgoKbmV4dF9yb3VuZBgCIAEoBBISCgpuZXh0X2luZGV4GAMgASgEEhQKDGlzX2xhc3RfcGFnZRgEIAEoCBIVCg1leHBpcmVkX3JvdW5kGAUgASgEEjYKEWluY29tcGxldGVfcm91bmRzGAYgAygLMhsudHV2YWxvLnYxLkluY29tcGxldGVSb3VuZHMikAEKB0JpZFJvb3QSDQoFcm91bmQYASABKAQSEQoJYmlkX2NvdW50GAIgASgEEgwKBHJvb3QYAyABKAwSDwoHZ2F0ZXdheRgEIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgFIAEoBBIRCglzaWduYXR1cmUYBiABKAwSGQoRbWF5X2JlX2luY29tcGxldGUYByABKAgiIgoRR2V0QmlkUm9vdFJlcXVlc3QSDQoFcm91bmQYASABKAQiNgoSR2V0QmlkUm9vdFJlc3BvbnNlEiAKBHJvb3QYASABKAsyEi50dXZhbG8udjEuQmlkUm9vdCI5ChNHZXRCaWRIYXNoZXNSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEhMKC2ZpcnN0X2luZGV4GAIgASgEIioKFEdldEJpZEhhc2hlc1Jlc3BvbnNlEhIKCmJpZF9oYXNoZXMYASADKAwiOwoKTWVya2xlTGVhZhINCgVpbmRleBgBIAEoBBIQCghiaWRfaGFzaBgCIAEoDBIMCgRwYXRoGAMgAygMIlUKE0dldEluY2x1c2lvblJlcXVlc3QSDQoFcm91bmQYASABKAQSEAoIYmlkX2hhc2gYAiABKAwSHQoVaW5jbHVkZV9hbmNob3Jfc3RhdHVzGAMgASgIIusBChRHZXRJbmNsdXNpb25SZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSJQoGbGVhdmVzGAIgAygLMhUudHV2YWxvLnYxLk1lcmtsZUxlYWYSIQoGYW5jaG9yGAMgASgLMhEudHV2YWxvLnYxLkFuY2hvchIQCghiaWRfaGFzaBgEIAEoDBIzCg1hbmNob3Jfc3RhdHVzGAUgASgOMhwudHV2YWxvLnYxLlJvdW5kQW5jaG9yU3RhdHVzEiAKB2RlbmlhbHMYBiADKAsyDy50dXZhbG8udjEuVm90ZSKnAQoQR2V0UHJvb2ZzUmVxdWVzdBITCgtmaXJzdF9yb3VuZBgBIAEoBBINCgVjb3VudBgCIAEoDRIiChppbmNsdWRlX2xhdGVyX2F0dGVzdGF0aW9ucxgDIAEoCBIVCg1vbWl0X2JpZF9zZXRzGAQgASgIEhUKDW9taXRfc2NoZWR1bGUYBSABKAgSHQoVaW5jbHVkZV9hbmNob3Jfc3RhdHVzGAYgASgIIjgKE1N1Ym1pdEFuY2hvclJlcXVlc3QSIQoGYW5jaG9yGAEgASgLMhEudHV2YWxvLnYxLkFuY2hvciIWChRTdWJtaXRBbmNob3JSZXNwb25zZSJjChFHZXRQcm9vZnNSZXNwb25zZRIgCgZwcm9vZnMYASADKAsyEC50dXZhbG8udjEuUHJvb2YSLAoIc2NoZWR1bGUYAiABKAsyGi50dXZhbG8udjEuU2NoZWR1bGVSZWNvcmRzIt0CCgVQcm9vZhIjCgdyZWxlYXNlGAEgASgLMhIudHV2YWxvLnYxLlJlbGVhc2USLAoMYXR0ZXN0YXRpb25zGAIgAygLMhYudHV2YWxvLnYxLkF0dGVzdGF0aW9uEjIKEmxhdGVyX2F0dGVzdGF0aW9ucxgDIAMoCzIWLnR1dmFsby52MS5BdHRlc3RhdGlvbhIhCgZhbmNob3IYBCABKAsyES50dXZhbG8udjEuQW5jaG9yEisKD2luY29tcGxldGVfcm9vdBgFIAEoCzISLnR1dmFsby52MS5CaWRSb290EiYKC2xvc3RfYW5jaG9yGAYgASgLMhEudHV2YWxvLnYxLkFuY2hvchIzCg1hbmNob3Jfc3RhdHVzGBQgASgOMhwudHV2YWxvLnYxLlJvdW5kQW5jaG9yU3RhdHVzEiAKB2RlbmlhbHMYFSADKAsyDy50dXZhbG8udjEuVm90ZSJHChBPcGVuUm91bmRSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg4KBnN0cmlwZRgCIAEoDRIUCgxzdHJpcGVfY291bnQYAyABKA0iYQoRT3BlblJvdW5kUmVzcG9uc2USIgoEYmlkcxgBIAMoCzIULnR1dmFsby52MS5PcGVuZWRCaWQSKAoHc3VtbWFyeRgCIAEoCzIXLnR1dmFsby52MS5Sb3VuZFN1bW1hcnkibgoJT3BlbmVkQmlkEg0KBWluZGV4GAEgASgEEg4KBnRyYWRlchgCIAEoDBIOCgZiaWRfaWQYAyABKAwSEAoIYmlkX2hhc2gYBCABKAwSDwoHaW52YWxpZBgFIAEoCBIPCgdwYXlsb2FkGAYgASgMIpMCCgxSb3VuZFN1bW1hcnkSIwoHcmVsZWFzZRgBIAEoCzISLnR1dmFsby52MS5SZWxlYXNlEiAKBHJvb3QYAiABKAsyEi50dXZhbG8udjEuQmlkUm9vdBIYChBzdHJpcGVfYmlkX2NvdW50GAMgASgEEigKB2JpZF9zZXQYBCABKAsyFy50dXZhbG8udjEuU2lnbmVkQmlkU2V0EiEKBmFuY2hvchgFIAEoCzIRLnR1dmFsby52MS5BbmNob3ISMwoNYW5jaG9yX3N0YXR1cxgGIAEoDjIcLnR1dmFsby52MS5Sb3VuZEFuY2hvclN0YXR1cxIgCgdkZW5pYWxzGAcgAygLMg8udHV2YWxvLnYxLlZvdGUiSwoUU3RyZWFtQmlkS2V5c1JlcXVlc3QSDQoFcm91bmQYASABKAQSDgoGc3RyaXBlGAIgASgNEhQKDHN0cmlwZV9jb3VudBgDIAEoDSJ1ChVTdHJlYW1CaWRLZXlzUmVzcG9uc2USEwoLc2VhbGVkX2JpZHMYASADKAwSDwoHaW5kZXhlcxgCIAMoBBIMCgRrZXlzGAMgASgMEigKB3N1bW1hcnkYBCABKAsyFy50dXZhbG8udjEuUm91bmRTdW1tYXJ5IkYKEUdldEJpZEtleXNSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg8KB2luZGV4ZXMYAiADKAQSEQoIc2VxdWVuY2UYhwEgASgNIiIKEkdldEJpZEtleXNSZXNwb25zZRIMCgRrZXlzGAEgASgMIjMKBlRyYWRlchIQCghpZGVudGl0eRgBIAEoDBIXCg9iaWRzX3Blcl9zZWNvbmQYAiABKA0iYQoURW5yb2xsVHJhZGVyc1JlcXVlc3QSIgoHdHJhZGVycxgBIAMoCzIRLnR1dmFsby52MS5UcmFkZXISJQoFZ3VhcmQYAiABKAsyFi50dXZhbG8udjEuQ2hhbmdlR3VhcmQiQAoVRW5yb2xsVHJhZGVyc1Jlc3BvbnNlEicKBnJlc3VsdBgBIAEoCzIXLnR1dmFsby52MS5DaGFuZ2VSZXN1bHQiOAoLQ2hhbmdlR3VhcmQSEQoJY2hhbmdlX2lkGAEgASgMEhYKDmtub3duX3JldmlzaW9uGAIgASgEIkgKDENoYW5nZVJlc3VsdBIQCghyZXZpc2lvbhgBIAEoBBIQCghjb25mbGljdBgCIAEoCBIUCgx3YXNfZW5yb2xsZWQYAyADKAgiUQoUUmV2b2tlVHJhZGVyc1JlcXVlc3QSEgoKaWRlbnRpdGllcxgBIAMoDBIlCgVndWFyZBgCIAEoCzIWLnR1dmFsby52MS5DaGFuZ2VHdWFyZCJAChVSZXZva2VUcmFkZXJzUmVzcG9uc2USJwoGcmVzdWx0GAEgASgLMhcudHV2YWxvLnYxLkNoYW5nZVJlc3VsdCIjChJMaXN0VHJhZGVyc1JlcXVlc3QSDQoFYWZ0ZXIYASABKAwiOQoTTGlzdFRyYWRlcnNSZXNwb25zZRIiCgd0cmFkZXJzGAEgAygLMhEudHV2YWxvLnYxLlRyYWRlciI9ChZTZXRDdXRvZmZNYXJnaW5SZXF1ZXN0EhEKCW1hcmdpbl9tcxgBIAEoDRIQCghyZXZpc2lvbhgCIAEoBCI+ChdTZXRDdXRvZmZNYXJnaW5SZXNwb25zZRIRCgltYXJnaW5fbXMYASABKA0SEAoIcmV2aXNpb24YAiABKAQqXgoFTGltaXQSFQoRTElNSVRfVU5TUEVDSUZJRUQQABIQCgxMSU1JVF9UUkFERVIQARIWChJMSU1JVF9HQVRFV0FZX0xPQUQQAhIUChBMSU1JVF9ESVNLX1NQQUNFEAMqmwUKDVJlZnVzYWxSZWFzb24SHgoaUkVGVVNBTF9SRUFTT05fVU5TUEVDSUZJRUQQABIcChhSRUZVU0FMX1JFQVNPTl9NQUxGT1JNRUQQARIcChhSRUZVU0FMX1JFQVNPTl9PVkVSU0laRUQQAhIgChxSRUZVU0FMX1JFQVNPTl9CQURfU0lHTkFUVVJFEAMSHwobUkVGVVNBTF9SRUFTT05fTk9UX0VOUk9MTEVEEAQSHgoaUkVGVVNBTF9SRUFTT05fVU5TQ0hFRFVMRUQQBRIeChpSRUZVU0FMX1JFQVNPTl9XUk9OR19FUE9DSBAGEhsKF1JFRlVTQUxfUkVBU09OX1RPT19MQVRFEAcSHgoaUkVGVVNBTF9SRUFTT05fSURfQ09ORkxJQ1QQCBIfChtSRUZVU0FMX1JFQVNPTl9SQVRFX0xJTUlURUQQCRIdChlSRUZVU0FMX1JFQVNPTl9ST1VORF9GVUxMEAoSGgoWUkVGVVNBTF9SRUFTT05fRVhQSVJFRBALEioKJlJFRlVTQUxfUkVBU09OX0lOQ09NUExFVEVfUk9VTkRfQ0xPU0VEEG4SKAokUkVGVVNBTF9SRUFTT05fSU5DT01QTEVURV9ST1VORF9GVUxMEG8SLQopUkVGVVNBTF9SRUFTT05fSU5DT01QTEVURV9ST1VORF9PVkVSVEFLRU4QZhIiCh5SRUZVU0FMX1JFQVNPTl9NQVJLRVRfUkVUSVJJTkcQMhIjCh9SRUZVU0FMX1JFQVNPTl9ST1VORF9TSEFSRV9VU0VEEFoSJgoiUkVGVVNBTF9SRUFTT05fUFJFREVDRVNTT1JfTUlTU0lORxBkEhwKGFJFRlVTQUxfUkVBU09OX09WRVJUQUtFThBlMtsDCgpCaWRTZXJ2aWNlEkkKClN1Ym1pdEJpZHMSHC50dXZhbG8udjEuU3VibWl0Qmlkc1JlcXVlc3QaHS50dXZhbG8udjEuU3VibWl0Qmlkc1Jlc3BvbnNlEkYKCUxvb2t1cEJpZBIbLnR1dmFsby52MS5Mb29rdXBCaWRSZXF1ZXN0GhwudHV2YWxvLnYxLkxvb2t1cEJpZFJlc3BvbnNlEkMKCExpc3RCaWRzEhoudHV2YWxvLnYxLkxpc3RCaWRzUmVxdWVzdBobLnR1dmFsby52MS5MaXN0Qmlkc1Jlc3BvbnNlEk8KDEdldEluY2x1c2lvbhIeLnR1dmFsby52MS5HZXRJbmNsdXNpb25SZXF1ZXN0Gh8udHV2YWxvLnYxLkdldEluY2x1c2lvblJlc3BvbnNlEk4KCkdldEJpZFJvb3QSHC50dXZhbG8udjEuR2V0QmlkUm9vdFJlcXVlc3QaHS50dXZhbG8udjEuR2V0QmlkUm9vdFJlc3BvbnNlIgOQAgESVAoMR2V0QmlkSGFzaGVzEh4udHV2YWxvLnYxLkdldEJpZEhhc2hlc1JlcXVlc3QaHy50dXZhbG8udjEuR2V0QmlkSGFzaGVzUmVzcG9uc2UiA5ACATKsAQoMUHJvb2ZTZXJ2aWNlEksKCUdldFByb29mcxIbLnR1dmFsby52MS5HZXRQcm9vZnNSZXF1ZXN0GhwudHV2YWxvLnYxLkdldFByb29mc1Jlc3BvbnNlIgOQAgESTwoMU3VibWl0QW5jaG9yEh4udHV2YWxvLnYxLlN1Ym1pdEFuY2hvclJlcXVlc3QaHy50dXZhbG8udjEuU3VibWl0QW5jaG9yUmVzcG9uc2UyzAQKD0V4Y2hhbmdlU2VydmljZRJICglPcGVuUm91bmQSGy50dXZhbG8udjEuT3BlblJvdW5kUmVxdWVzdBocLnR1dmFsby52MS5PcGVuUm91bmRSZXNwb25zZTABElQKDVN0cmVhbUJpZEtleXMSHy50dXZhbG8udjEuU3RyZWFtQmlkS2V5c1JlcXVlc3QaIC50dXZhbG8udjEuU3RyZWFtQmlkS2V5c1Jlc3BvbnNlMAESSQoKR2V0QmlkS2V5cxIcLnR1dmFsby52MS5HZXRCaWRLZXlzUmVxdWVzdBodLnR1dmFsby52MS5HZXRCaWRLZXlzUmVzcG9uc2USUgoNRW5yb2xsVHJhZGVycxIfLnR1dmFsby52MS5FbnJvbGxUcmFkZXJzUmVxdWVzdBogLnR1dmFsby52MS5FbnJvbGxUcmFkZXJzUmVzcG9uc2USUgoNUmV2b2tlVHJhZGVycxIfLnR1dmFsby52MS5SZXZva2VUcmFkZXJzUmVxdWVzdBogLnR1dmFsby52MS5SZXZva2VUcmFkZXJzUmVzcG9uc2USTAoLTGlzdFRyYWRlcnMSHS50dXZhbG8udjEuTGlzdFRyYWRlcnNSZXF1ZXN0Gh4udHV2YWxvLnYxLkxpc3RUcmFkZXJzUmVzcG9uc2USWAoPU2V0Q3V0b2ZmTWFyZ2luEiEudHV2YWxvLnYxLlNldEN1dG9mZk1hcmdpblJlcXVlc3QaIi50dXZhbG8udjEuU2V0Q3V0b2ZmTWFyZ2luUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw", [file_tuvalo_v1_network, file_tuvalo_v1_node, file_tuvalo_v1_recovery]);
 
 /**
  * @generated from message tuvalo.v1.SubmitBidsRequest
@@ -35,6 +37,13 @@ export type SubmitBidsRequest = Message<"tuvalo.v1.SubmitBidsRequest"> & {
    * @generated from field: bool accept_receipt_paths = 2;
    */
   acceptReceiptPaths: boolean;
+
+  /**
+   * Empty, or one for each bid.
+   *
+   * @generated from field: repeated tuvalo.v1.BidPosition positions = 100;
+   */
+  positions: BidPosition[];
 };
 
 /**
@@ -43,6 +52,41 @@ export type SubmitBidsRequest = Message<"tuvalo.v1.SubmitBidsRequest"> & {
  */
 export const SubmitBidsRequestSchema: GenMessage<SubmitBidsRequest> = /*@__PURE__*/
   messageDesc(file_tuvalo_v1_gateway, 0);
+
+/**
+ * Orders a bid among those of its trader that have the same session and round, across requests and gateways.
+ *
+ * @generated from message tuvalo.v1.BidPosition
+ */
+export type BidPosition = Message<"tuvalo.v1.BidPosition"> & {
+  /**
+   * Random, and known only to the trader and the gateways.
+   *
+   * @generated from field: fixed64 session_id = 1;
+   */
+  sessionId: bigint;
+
+  /**
+   * The stored bids' numbers ascend in the round's order. 0 leaves the bid unordered.
+   *
+   * @generated from field: uint64 number = 2;
+   */
+  number: bigint;
+
+  /**
+   * The highest lower number whose bid still awaits its verdict, or 0. The bid waits until that one is stored or refused.
+   *
+   * @generated from field: uint64 predecessor = 3;
+   */
+  predecessor: bigint;
+};
+
+/**
+ * Describes the message tuvalo.v1.BidPosition.
+ * Use `create(BidPositionSchema)` to create a new message.
+ */
+export const BidPositionSchema: GenMessage<BidPosition> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 1);
 
 /**
  * @generated from message tuvalo.v1.SubmitBidsResponse
@@ -61,6 +105,13 @@ export type SubmitBidsResponse = Message<"tuvalo.v1.SubmitBidsResponse"> & {
    * @generated from field: repeated uint64 incomplete_rounds = 40;
    */
   incompleteRounds: bigint[];
+
+  /**
+   * The request's positions were enforced. They are ignored until all gateways of the market support them.
+   *
+   * @generated from field: bool is_ordered = 100;
+   */
+  isOrdered: boolean;
 };
 
 /**
@@ -68,7 +119,7 @@ export type SubmitBidsResponse = Message<"tuvalo.v1.SubmitBidsResponse"> & {
  * Use `create(SubmitBidsResponseSchema)` to create a new message.
  */
 export const SubmitBidsResponseSchema: GenMessage<SubmitBidsResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 1);
+  messageDesc(file_tuvalo_v1_gateway, 2);
 
 /**
  * @generated from message tuvalo.v1.Verdict
@@ -97,7 +148,7 @@ export type Verdict = Message<"tuvalo.v1.Verdict"> & {
  * Use `create(VerdictSchema)` to create a new message.
  */
 export const VerdictSchema: GenMessage<Verdict> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 2);
+  messageDesc(file_tuvalo_v1_gateway, 3);
 
 /**
  * A gateway's signed statement that a bid is stored durably.
@@ -160,7 +211,7 @@ export type Receipt = Message<"tuvalo.v1.Receipt"> & {
  * Use `create(ReceiptSchema)` to create a new message.
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 3);
+  messageDesc(file_tuvalo_v1_gateway, 4);
 
 /**
  * @generated from message tuvalo.v1.Refusal
@@ -196,7 +247,7 @@ export type Refusal = Message<"tuvalo.v1.Refusal"> & {
  * Use `create(RefusalSchema)` to create a new message.
  */
 export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 4);
+  messageDesc(file_tuvalo_v1_gateway, 5);
 
 /**
  * @generated from message tuvalo.v1.LookupBidRequest
@@ -225,7 +276,7 @@ export type LookupBidRequest = Message<"tuvalo.v1.LookupBidRequest"> & {
  * Use `create(LookupBidRequestSchema)` to create a new message.
  */
 export const LookupBidRequestSchema: GenMessage<LookupBidRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 5);
+  messageDesc(file_tuvalo_v1_gateway, 6);
 
 /**
  * @generated from message tuvalo.v1.LookupBidResponse
@@ -258,7 +309,102 @@ export type LookupBidResponse = Message<"tuvalo.v1.LookupBidResponse"> & {
  * Use `create(LookupBidResponseSchema)` to create a new message.
  */
 export const LookupBidResponseSchema: GenMessage<LookupBidResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 6);
+  messageDesc(file_tuvalo_v1_gateway, 7);
+
+/**
+ * @generated from message tuvalo.v1.ListBidsRequest
+ */
+export type ListBidsRequest = Message<"tuvalo.v1.ListBidsRequest"> & {
+  /**
+   * @generated from field: bytes trader = 1;
+   */
+  trader: Uint8Array;
+
+  /**
+   * The page starts at this index in this round's order. The index counts the bids of all traders.
+   *
+   * @generated from field: uint64 first_round = 2;
+   */
+  firstRound: bigint;
+
+  /**
+   * @generated from field: uint64 first_index = 3;
+   */
+  firstIndex: bigint;
+
+  /**
+   * The trader's signature on the list digest, which covers the start of the page.
+   *
+   * @generated from field: bytes signature = 4;
+   */
+  signature: Uint8Array;
+
+  /**
+   * Lists only closed rounds, and waits until `first_round` is one.
+   *
+   * @generated from field: bool wait_for_close = 5;
+   */
+  waitForClose: boolean;
+};
+
+/**
+ * Describes the message tuvalo.v1.ListBidsRequest.
+ * Use `create(ListBidsRequestSchema)` to create a new message.
+ */
+export const ListBidsRequestSchema: GenMessage<ListBidsRequest> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 8);
+
+/**
+ * @generated from message tuvalo.v1.ListBidsResponse
+ */
+export type ListBidsResponse = Message<"tuvalo.v1.ListBidsResponse"> & {
+  /**
+   * At most 1,024, by round and then in the round's order. A page that is not the last may be empty too.
+   *
+   * @generated from field: repeated tuvalo.v1.Receipt receipts = 1;
+   */
+  receipts: Receipt[];
+
+  /**
+   * The start of the next page.
+   *
+   * @generated from field: uint64 next_round = 2;
+   */
+  nextRound: bigint;
+
+  /**
+   * @generated from field: uint64 next_index = 3;
+   */
+  nextIndex: bigint;
+
+  /**
+   * No later bid was stored when the request arrived. Never set with `wait_for_close`.
+   *
+   * @generated from field: bool is_last_page = 4;
+   */
+  isLastPage: boolean;
+
+  /**
+   * The bids of rounds up to this one are past their retention, so the page starts after it.
+   *
+   * @generated from field: uint64 expired_round = 5;
+   */
+  expiredRound: bigint;
+
+  /**
+   * The rounds from `first_round` to before `next_round` that may lack acknowledged bids.
+   *
+   * @generated from field: repeated tuvalo.v1.IncompleteRounds incomplete_rounds = 6;
+   */
+  incompleteRounds: IncompleteRounds[];
+};
+
+/**
+ * Describes the message tuvalo.v1.ListBidsResponse.
+ * Use `create(ListBidsResponseSchema)` to create a new message.
+ */
+export const ListBidsResponseSchema: GenMessage<ListBidsResponse> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 9);
 
 /**
  * A gateway's signed statement of a closed round's bid set.
@@ -312,7 +458,7 @@ export type BidRoot = Message<"tuvalo.v1.BidRoot"> & {
  * Use `create(BidRootSchema)` to create a new message.
  */
 export const BidRootSchema: GenMessage<BidRoot> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 7);
+  messageDesc(file_tuvalo_v1_gateway, 10);
 
 /**
  * @generated from message tuvalo.v1.GetBidRootRequest
@@ -329,7 +475,7 @@ export type GetBidRootRequest = Message<"tuvalo.v1.GetBidRootRequest"> & {
  * Use `create(GetBidRootRequestSchema)` to create a new message.
  */
 export const GetBidRootRequestSchema: GenMessage<GetBidRootRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 8);
+  messageDesc(file_tuvalo_v1_gateway, 11);
 
 /**
  * @generated from message tuvalo.v1.GetBidRootResponse
@@ -346,7 +492,7 @@ export type GetBidRootResponse = Message<"tuvalo.v1.GetBidRootResponse"> & {
  * Use `create(GetBidRootResponseSchema)` to create a new message.
  */
 export const GetBidRootResponseSchema: GenMessage<GetBidRootResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 9);
+  messageDesc(file_tuvalo_v1_gateway, 12);
 
 /**
  * @generated from message tuvalo.v1.GetBidHashesRequest
@@ -368,7 +514,7 @@ export type GetBidHashesRequest = Message<"tuvalo.v1.GetBidHashesRequest"> & {
  * Use `create(GetBidHashesRequestSchema)` to create a new message.
  */
 export const GetBidHashesRequestSchema: GenMessage<GetBidHashesRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 10);
+  messageDesc(file_tuvalo_v1_gateway, 13);
 
 /**
  * @generated from message tuvalo.v1.GetBidHashesResponse
@@ -387,7 +533,7 @@ export type GetBidHashesResponse = Message<"tuvalo.v1.GetBidHashesResponse"> & {
  * Use `create(GetBidHashesResponseSchema)` to create a new message.
  */
 export const GetBidHashesResponseSchema: GenMessage<GetBidHashesResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 11);
+  messageDesc(file_tuvalo_v1_gateway, 14);
 
 /**
  * @generated from message tuvalo.v1.MerkleLeaf
@@ -414,7 +560,7 @@ export type MerkleLeaf = Message<"tuvalo.v1.MerkleLeaf"> & {
  * Use `create(MerkleLeafSchema)` to create a new message.
  */
 export const MerkleLeafSchema: GenMessage<MerkleLeaf> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 12);
+  messageDesc(file_tuvalo_v1_gateway, 15);
 
 /**
  * @generated from message tuvalo.v1.GetInclusionRequest
@@ -443,7 +589,7 @@ export type GetInclusionRequest = Message<"tuvalo.v1.GetInclusionRequest"> & {
  * Use `create(GetInclusionRequestSchema)` to create a new message.
  */
 export const GetInclusionRequestSchema: GenMessage<GetInclusionRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 13);
+  messageDesc(file_tuvalo_v1_gateway, 16);
 
 /**
  * @generated from message tuvalo.v1.GetInclusionResponse
@@ -493,7 +639,7 @@ export type GetInclusionResponse = Message<"tuvalo.v1.GetInclusionResponse"> & {
  * Use `create(GetInclusionResponseSchema)` to create a new message.
  */
 export const GetInclusionResponseSchema: GenMessage<GetInclusionResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 14);
+  messageDesc(file_tuvalo_v1_gateway, 17);
 
 /**
  * @generated from message tuvalo.v1.GetProofsRequest
@@ -543,7 +689,7 @@ export type GetProofsRequest = Message<"tuvalo.v1.GetProofsRequest"> & {
  * Use `create(GetProofsRequestSchema)` to create a new message.
  */
 export const GetProofsRequestSchema: GenMessage<GetProofsRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 15);
+  messageDesc(file_tuvalo_v1_gateway, 18);
 
 /**
  * @generated from message tuvalo.v1.SubmitAnchorRequest
@@ -560,7 +706,7 @@ export type SubmitAnchorRequest = Message<"tuvalo.v1.SubmitAnchorRequest"> & {
  * Use `create(SubmitAnchorRequestSchema)` to create a new message.
  */
 export const SubmitAnchorRequestSchema: GenMessage<SubmitAnchorRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 16);
+  messageDesc(file_tuvalo_v1_gateway, 19);
 
 /**
  * @generated from message tuvalo.v1.SubmitAnchorResponse
@@ -573,7 +719,7 @@ export type SubmitAnchorResponse = Message<"tuvalo.v1.SubmitAnchorResponse"> & {
  * Use `create(SubmitAnchorResponseSchema)` to create a new message.
  */
 export const SubmitAnchorResponseSchema: GenMessage<SubmitAnchorResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 17);
+  messageDesc(file_tuvalo_v1_gateway, 20);
 
 /**
  * @generated from message tuvalo.v1.GetProofsResponse
@@ -597,7 +743,7 @@ export type GetProofsResponse = Message<"tuvalo.v1.GetProofsResponse"> & {
  * Use `create(GetProofsResponseSchema)` to create a new message.
  */
 export const GetProofsResponseSchema: GenMessage<GetProofsResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 18);
+  messageDesc(file_tuvalo_v1_gateway, 21);
 
 /**
  * @generated from message tuvalo.v1.Proof
@@ -659,7 +805,7 @@ export type Proof = Message<"tuvalo.v1.Proof"> & {
  * Use `create(ProofSchema)` to create a new message.
  */
 export const ProofSchema: GenMessage<Proof> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 19);
+  messageDesc(file_tuvalo_v1_gateway, 22);
 
 /**
  * @generated from message tuvalo.v1.OpenRoundRequest
@@ -689,7 +835,7 @@ export type OpenRoundRequest = Message<"tuvalo.v1.OpenRoundRequest"> & {
  * Use `create(OpenRoundRequestSchema)` to create a new message.
  */
 export const OpenRoundRequestSchema: GenMessage<OpenRoundRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 20);
+  messageDesc(file_tuvalo_v1_gateway, 23);
 
 /**
  * The stream is any number of messages with bids, in any order of index, and ends with the summary.
@@ -713,7 +859,7 @@ export type OpenRoundResponse = Message<"tuvalo.v1.OpenRoundResponse"> & {
  * Use `create(OpenRoundResponseSchema)` to create a new message.
  */
 export const OpenRoundResponseSchema: GenMessage<OpenRoundResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 21);
+  messageDesc(file_tuvalo_v1_gateway, 24);
 
 /**
  * @generated from message tuvalo.v1.OpenedBid
@@ -759,7 +905,7 @@ export type OpenedBid = Message<"tuvalo.v1.OpenedBid"> & {
  * Use `create(OpenedBidSchema)` to create a new message.
  */
 export const OpenedBidSchema: GenMessage<OpenedBid> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 22);
+  messageDesc(file_tuvalo_v1_gateway, 25);
 
 /**
  * @generated from message tuvalo.v1.RoundSummary
@@ -812,7 +958,7 @@ export type RoundSummary = Message<"tuvalo.v1.RoundSummary"> & {
  * Use `create(RoundSummarySchema)` to create a new message.
  */
 export const RoundSummarySchema: GenMessage<RoundSummary> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 23);
+  messageDesc(file_tuvalo_v1_gateway, 26);
 
 /**
  * The fields are those of OpenRoundRequest.
@@ -841,7 +987,7 @@ export type StreamBidKeysRequest = Message<"tuvalo.v1.StreamBidKeysRequest"> & {
  * Use `create(StreamBidKeysRequestSchema)` to create a new message.
  */
 export const StreamBidKeysRequestSchema: GenMessage<StreamBidKeysRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 24);
+  messageDesc(file_tuvalo_v1_gateway, 27);
 
 /**
  * The stream is complete once it has delivered the summary and a key for every bid.
@@ -884,7 +1030,7 @@ export type StreamBidKeysResponse = Message<"tuvalo.v1.StreamBidKeysResponse"> &
  * Use `create(StreamBidKeysResponseSchema)` to create a new message.
  */
 export const StreamBidKeysResponseSchema: GenMessage<StreamBidKeysResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 25);
+  messageDesc(file_tuvalo_v1_gateway, 28);
 
 /**
  * @generated from message tuvalo.v1.GetBidKeysRequest
@@ -915,7 +1061,7 @@ export type GetBidKeysRequest = Message<"tuvalo.v1.GetBidKeysRequest"> & {
  * Use `create(GetBidKeysRequestSchema)` to create a new message.
  */
 export const GetBidKeysRequestSchema: GenMessage<GetBidKeysRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 26);
+  messageDesc(file_tuvalo_v1_gateway, 29);
 
 /**
  * @generated from message tuvalo.v1.GetBidKeysResponse
@@ -934,7 +1080,7 @@ export type GetBidKeysResponse = Message<"tuvalo.v1.GetBidKeysResponse"> & {
  * Use `create(GetBidKeysResponseSchema)` to create a new message.
  */
 export const GetBidKeysResponseSchema: GenMessage<GetBidKeysResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 27);
+  messageDesc(file_tuvalo_v1_gateway, 30);
 
 /**
  * @generated from message tuvalo.v1.Trader
@@ -958,7 +1104,7 @@ export type Trader = Message<"tuvalo.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 28);
+  messageDesc(file_tuvalo_v1_gateway, 31);
 
 /**
  * @generated from message tuvalo.v1.EnrollTradersRequest
@@ -982,7 +1128,7 @@ export type EnrollTradersRequest = Message<"tuvalo.v1.EnrollTradersRequest"> & {
  * Use `create(EnrollTradersRequestSchema)` to create a new message.
  */
 export const EnrollTradersRequestSchema: GenMessage<EnrollTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 29);
+  messageDesc(file_tuvalo_v1_gateway, 32);
 
 /**
  * @generated from message tuvalo.v1.EnrollTradersResponse
@@ -999,7 +1145,7 @@ export type EnrollTradersResponse = Message<"tuvalo.v1.EnrollTradersResponse"> &
  * Use `create(EnrollTradersResponseSchema)` to create a new message.
  */
 export const EnrollTradersResponseSchema: GenMessage<EnrollTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 30);
+  messageDesc(file_tuvalo_v1_gateway, 33);
 
 /**
  * Makes an enrolment or revocation safe to send more than once. Without it, a
@@ -1028,7 +1174,7 @@ export type ChangeGuard = Message<"tuvalo.v1.ChangeGuard"> & {
  * Use `create(ChangeGuardSchema)` to create a new message.
  */
 export const ChangeGuardSchema: GenMessage<ChangeGuard> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 31);
+  messageDesc(file_tuvalo_v1_gateway, 34);
 
 /**
  * @generated from message tuvalo.v1.ChangeResult
@@ -1061,7 +1207,7 @@ export type ChangeResult = Message<"tuvalo.v1.ChangeResult"> & {
  * Use `create(ChangeResultSchema)` to create a new message.
  */
 export const ChangeResultSchema: GenMessage<ChangeResult> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 32);
+  messageDesc(file_tuvalo_v1_gateway, 35);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersRequest
@@ -1085,7 +1231,7 @@ export type RevokeTradersRequest = Message<"tuvalo.v1.RevokeTradersRequest"> & {
  * Use `create(RevokeTradersRequestSchema)` to create a new message.
  */
 export const RevokeTradersRequestSchema: GenMessage<RevokeTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 33);
+  messageDesc(file_tuvalo_v1_gateway, 36);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersResponse
@@ -1102,7 +1248,7 @@ export type RevokeTradersResponse = Message<"tuvalo.v1.RevokeTradersResponse"> &
  * Use `create(RevokeTradersResponseSchema)` to create a new message.
  */
 export const RevokeTradersResponseSchema: GenMessage<RevokeTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 34);
+  messageDesc(file_tuvalo_v1_gateway, 37);
 
 /**
  * @generated from message tuvalo.v1.ListTradersRequest
@@ -1121,7 +1267,7 @@ export type ListTradersRequest = Message<"tuvalo.v1.ListTradersRequest"> & {
  * Use `create(ListTradersRequestSchema)` to create a new message.
  */
 export const ListTradersRequestSchema: GenMessage<ListTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 35);
+  messageDesc(file_tuvalo_v1_gateway, 38);
 
 /**
  * @generated from message tuvalo.v1.ListTradersResponse
@@ -1140,7 +1286,7 @@ export type ListTradersResponse = Message<"tuvalo.v1.ListTradersResponse"> & {
  * Use `create(ListTradersResponseSchema)` to create a new message.
  */
 export const ListTradersResponseSchema: GenMessage<ListTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 36);
+  messageDesc(file_tuvalo_v1_gateway, 39);
 
 /**
  * @generated from message tuvalo.v1.SetCutoffMarginRequest
@@ -1167,7 +1313,7 @@ export type SetCutoffMarginRequest = Message<"tuvalo.v1.SetCutoffMarginRequest">
  * Use `create(SetCutoffMarginRequestSchema)` to create a new message.
  */
 export const SetCutoffMarginRequestSchema: GenMessage<SetCutoffMarginRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 37);
+  messageDesc(file_tuvalo_v1_gateway, 40);
 
 /**
  * The setting after the call.
@@ -1191,7 +1337,7 @@ export type SetCutoffMarginResponse = Message<"tuvalo.v1.SetCutoffMarginResponse
  * Use `create(SetCutoffMarginResponseSchema)` to create a new message.
  */
 export const SetCutoffMarginResponseSchema: GenMessage<SetCutoffMarginResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 38);
+  messageDesc(file_tuvalo_v1_gateway, 41);
 
 /**
  * @generated from enum tuvalo.v1.Limit
@@ -1299,7 +1445,7 @@ export enum RefusalReason {
   EXPIRED = 11,
 
   /**
-   * These replace TOO_LATE and ROUND_FULL for a round that a recovery has marked as incomplete. This request has not stored the bid.
+   * These replace TOO_LATE, ROUND_FULL and OVERTAKEN for a round that a recovery has marked as incomplete. This request has not stored the bid.
    * But an earlier copy may have been stored and lost: the exchange may have opened it, and another recovery may restore it.
    *
    * @generated from enum value: REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED = 110;
@@ -1310,6 +1456,11 @@ export enum RefusalReason {
    * @generated from enum value: REFUSAL_REASON_INCOMPLETE_ROUND_FULL = 111;
    */
   INCOMPLETE_ROUND_FULL = 111,
+
+  /**
+   * @generated from enum value: REFUSAL_REASON_INCOMPLETE_ROUND_OVERTAKEN = 102;
+   */
+  INCOMPLETE_ROUND_OVERTAKEN = 102,
 
   /**
    * The market admits no new bids.
@@ -1324,6 +1475,20 @@ export enum RefusalReason {
    * @generated from enum value: REFUSAL_REASON_ROUND_SHARE_USED = 90;
    */
   ROUND_SHARE_USED = 90,
+
+  /**
+   * The bid's predecessor has not arrived in time. Repeat the bid.
+   *
+   * @generated from enum value: REFUSAL_REASON_PREDECESSOR_MISSING = 100;
+   */
+  PREDECESSOR_MISSING = 100,
+
+  /**
+   * The round already holds a later bid of the session.
+   *
+   * @generated from enum value: REFUSAL_REASON_OVERTAKEN = 101;
+   */
+  OVERTAKEN = 101,
 }
 
 /**
@@ -1359,6 +1524,16 @@ export const BidService: GenService<{
     methodKind: "unary";
     input: typeof LookupBidRequestSchema;
     output: typeof LookupBidResponseSchema;
+  },
+  /**
+   * Returns one page of the receipts of a trader's own bids.
+   *
+   * @generated from rpc tuvalo.v1.BidService.ListBids
+   */
+  listBids: {
+    methodKind: "unary";
+    input: typeof ListBidsRequestSchema;
+    output: typeof ListBidsResponseSchema;
   },
   /**
    * Waits until the round has closed, then shows that a bid hash is or is not in it.

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// ListGapError reports rounds whose bids a list may lack. The list goes on after it.
+type ListGapError struct {
+	FirstRound, LastRound network.Round
+	// Reason is ErrExpired or ErrIncomplete. The bids that are left of an incomplete round are listed.
+	Reason error
+}
+
+func (e *ListGapError) Error() string {
+	return fmt.Sprintf("the list may lack bids of rounds %d to %d: %v", e.FirstRound, e.LastRound, e.Reason)
+}
+func (e *ListGapError) Unwrap() error { return e.Reason }
+
+// ListOptions configures ListBids.
+type ListOptions struct {
+	FirstRound network.Round
+	// Follow yields each round's bids once that round has closed, without an end. Otherwise the list includes the open rounds.
+	Follow bool
+	// PageTimeout, if positive, ends the list when no gateway has returned its next page for that long.
+	PageTimeout time.Duration
+}
+
+// listCursor is an index in the order of a round.
+type listCursor struct {
+	round network.Round
+	index uint64
+}
+
+type bidPage struct {
+	gaps     []*ListGapError
+	receipts []*proof.Receipt
+	next     listCursor
+	isLast   bool
+}
+
+// ListBids yields the verified receipt of each bid of trader, by round and then in the round's order. It has every bid
+// that was acknowledged before the call, or yields a *ListGapError for its round. Any other error ends it.
+func (c *Client) ListBids(ctx context.Context, trader ed25519.PrivateKey, options ListOptions) iter.Seq2[*proof.Receipt, error] {
+	return func(yield func(*proof.Receipt, error) bool) {
+		page, err := bidPage{next: listCursor{round: options.FirstRound}}, errors.Join(checkKey(trader), c.genesis.CheckRound(options.FirstRound))
+		for err == nil && !page.isLast {
+			page, err = c.fetchBidPage(ctx, trader, page.next, options)
+			for _, gap := range page.gaps {
+				if !yield(nil, gap) {
+					return
+				}
+			}
+			for _, receipt := range page.receipts {
+				if !yield(receipt, nil) {
+					return
+				}
+			}
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (c *Client) fetchBidPage(ctx context.Context, trader ed25519.PrivateKey, start listCursor, options ListOptions) (bidPage, error) {
+	if options.PageTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, options.PageTimeout)
+		defer cancel()
+	}
+	identity := network.GetIdentity(trader)
+	signature := network.Sign(trader, bid.ComputeListDigest(c.GetChain().MarketID, identity, start.round, start.index))
+	request := &tuvalov1.ListBidsRequest{
+		Trader: identity[:], FirstRound: uint64(start.round), FirstIndex: start.index, Signature: signature[:], WaitForClose: options.Follow,
+	}
+	// A page may wait for its turn at a gateway, and a hedge would take another gateway's.
+	plan := callPlan{listNodes: c.bulkNodes.listGateways, extraDelay: maxHedgeWait / 2}
+	if options.Follow {
+		plan.dueAt = c.genesis.GetTriggerTime(start.round)
+	}
+	page, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (bidPage, error) {
+		response, err := gateway.bids.ListBids(ctx, connect.NewRequest(request))
+		if err != nil {
+			return bidPage{}, err
+		}
+		return c.verifyBidPage(ctx, gateway, request, response.Msg)
+	})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		err = fmt.Errorf("the gateways need an upgrade for this call: %w", err)
+	}
+	if err != nil {
+		return bidPage{}, fmt.Errorf("list the bids from round %d: %w", start.round, err)
+	}
+	return page, nil
+}
+
+func (c *Client) verifyBidPage(ctx context.Context, gateway *endpoint, request *tuvalov1.ListBidsRequest, response *tuvalov1.ListBidsResponse) (bidPage, error) {
+	round := network.Round(request.GetFirstRound())
+	page := bidPage{
+		next:   listCursor{network.Round(response.GetNextRound()), response.GetNextIndex()},
+		isLast: response.GetIsLastPage() && !request.GetWaitForClose(),
+	}
+	if !page.isLast && (page.next.round < round || (page.next.round == round && page.next.index <= request.GetFirstIndex())) {
+		return bidPage{}, markInvalid(errors.New("the next page does not start after this one"))
+	}
+	if expired := network.Round(response.GetExpiredRound()); expired >= round {
+		page.gaps = append(page.gaps, &ListGapError{round, expired, ErrExpired})
+	}
+	for _, marked := range response.GetIncompleteRounds() {
+		page.gaps = append(page.gaps, &ListGapError{network.Round(marked.GetFirstRound()), network.Round(marked.GetLastRound()), ErrIncomplete})
+	}
+	var verifier proof.ReceiptVerifier
+	for _, message := range response.GetReceipts() {
+		id := convert.ReadFixed[bid.ID](new(convert.Reader), "bid_id", message.GetBidId()) // verifyReceipt reports a malformed one.
+		receipt, err := c.verifyReceipt(ctx, gateway, &verifier, message, network.Identity(request.GetTrader()), id)
+		if err != nil {
+			return bidPage{}, err
+		} else if receipt.Round < round || receipt.Round > page.next.round {
+			return bidPage{}, markInvalid(fmt.Errorf("receipt of round %d, expected %d to %d", receipt.Round, round, page.next.round))
+		}
+		round, page.receipts = receipt.Round, append(page.receipts, receipt)
+	}
+	return page, nil
+}

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// cutoffLifetime is how long FindNextRound goes on without a query, and so how late it notices a new cutoff margin.
+	cutoffLifetime = 5 * time.Second
+	// nextRoundSlack covers sealing with a round's first pairing, the spacing of batches and short pauses.
+	nextRoundSlack = 25 * time.Millisecond
+)
+
+// cutoffTracker lets FindNextRound follow the cutoffs by the monotonic clock.
+type cutoffTracker struct {
+	latest   atomic.Pointer[cutoffObservation]
+	querying *semaphore.Weighted
+}
+
+type cutoffObservation struct {
+	Progress
+	// networkTime is the nodes' time at receivedAt.
+	receivedAt, networkTime time.Time
+}
+
+func (o *cutoffObservation) isCurrent() bool {
+	// The wall clock also counts the time of a suspension.
+	return o != nil && max(time.Since(o.receivedAt), time.Since(o.receivedAt.Round(0))) < cutoffLifetime
+}
+
+// FindNextRound returns the first round that a bid can still reach if it is sealed and submitted within delay, which is
+// usually 0. Unlike FindRoundAfter(ctx, 1), it skips a round whose cutoff is nearer than this client's bids take to be stored,
+// and it rarely asks a gateway. A fault can still make the bid too late. Do not then seal its payload for a
+// later round without thought, because the first ciphertext becomes readable with its own round.
+func (c *Client) FindNextRound(ctx context.Context, delay time.Duration) (network.Round, error) {
+	o, err := c.fetchCutoffObservation(ctx)
+	if err != nil {
+		return 0, err
+	}
+	latency := c.latency.estimateHighLatency()
+	if latency == 0 {
+		// A close and its offer cross the same links as a bid and its probe.
+		latency = min(o.neededMargin, maxFirstLatency)
+	}
+	storedAt := o.networkTime.Add(time.Since(o.receivedAt) + max(delay, latency) + nextRoundSlack)
+	lastMissed := max(c.genesis.GetDueRound(storedAt.Add(max(o.cutoffMargin, c.triggers.sendMargin))),
+		o.CutoffRound, o.FirstScheduledRound-1, c.triggers.getLastDueRound(c.genesis))
+	return lastMissed + 1, c.genesis.CheckRound(lastMissed + 1)
+}
+
+// maxFirstLatency is that of four regions. A gateway's needed margin is a maximum, which one election inflates for a minute.
+const maxFirstLatency = 200 * time.Millisecond
+
+func (c *Client) fetchCutoffObservation(ctx context.Context) (*cutoffObservation, error) {
+	if o := c.cutoffs.latest.Load(); o.isCurrent() {
+		return o, nil
+	}
+	if err := c.cutoffs.querying.Acquire(ctx, 1); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer c.cutoffs.querying.Release(1)
+	if o := c.cutoffs.latest.Load(); o.isCurrent() {
+		return o, nil
+	}
+	progress, err := c.waitConclusiveProgress(ctx, limitToHalfOfDeadline(ctx, maxCutoffWait), true)
+	if err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	o := &cutoffObservation{Progress: progress, receivedAt: now, networkTime: now.Add(c.triggers.latest.Load().clockOffset)}
+	c.cutoffs.latest.Store(o)
+	return o, nil
+}

@@ -1,0 +1,98 @@
+package session
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+var errDamaged = errors.New(`it is damaged, and may lack client IDs; find your stored bids with "tuvalo bid list", and use an empty directory`)
+
+// lockDirectory creates and locks the directory at path. The lock of datadir is not enough for
+// a library, because a second attempt in the same process would release it.
+func lockDirectory(path string) (io.Closer, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	} else if err := datadir.SyncDirectory(vfs.Default, filepath.Join(path, "..")); err != nil {
+		return nil, err
+	}
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		err = errors.New("another session has locked it")
+	}
+	return lock, err
+}
+
+func openDirectory(fileSystem vfs.FS, path string, chain *network.Chain, trader network.Identity) (*datadir.Directory, error) {
+	directory, err := datadir.Open(fileSystem, path, chain.MarketID, datadir.RoleTrader, trader)
+	switch {
+	case errors.Is(err, datadir.ErrWrongOwner):
+		return nil, fmt.Errorf("it belongs to another network, market or trader than market %q of network %s and trader %s", chain.GetMarketName(), chain.ID, trader)
+	case errors.Is(err, datadir.ErrForeign):
+		return nil, errors.New("it contains other files and no journal; use an empty directory")
+	}
+	return directory, err
+}
+
+func newSessionID() uint64 {
+	var id [8]byte
+	_, _ = rand.Read(id[:]) // Read never returns an error.
+	return binary.BigEndian.Uint64(id[:])
+}
+
+// loadSessionID creates the ID if isEmpty is set and the directory has none.
+func loadSessionID(directory *datadir.Directory, isEmpty bool) (uint64, error) {
+	const name = "session"
+	data, err := directory.ReadFile(name)
+	switch {
+	case datadir.IsLost(err) && isEmpty:
+		id := newSessionID()
+		return id, directory.WriteFile(name, binary.BigEndian.AppendUint64(nil, id))
+	case datadir.IsLost(err) || (err == nil && len(data) != 8):
+		return 0, fmt.Errorf("read file %s: %w", name, errDamaged)
+	case err != nil:
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(data), nil
+}
+
+// A sealed bid is readable once its round key is public, and a payload's hash can be searched. So each commit is encrypted
+// with its own key, which derives from the trader's private key: salt (32) | AES-256-GCM ciphertext, with a zero nonce.
+const saltSize = 32
+
+func newCommitCipher(trader ed25519.PrivateKey, salt []byte) (_ cipher.AEAD, nonce []byte) {
+	key := digest.New("tuvalo/session-journal/v1").AddFixed(trader.Seed()).AddFixed(salt).Sum()
+	block, _ := aes.NewCipher(key[:]) // The key's size is valid.
+	aead, _ := cipher.NewGCM(block)   // AES has the required block size.
+	return aead, make([]byte, aead.NonceSize())
+}
+
+func encryptCommit(trader ed25519.PrivateKey, plaintext []byte) []byte {
+	salt := make([]byte, saltSize)
+	_, _ = rand.Read(salt) // Read never returns an error.
+	aead, nonce := newCommitCipher(trader, salt)
+	return aead.Seal(salt, nonce, plaintext, nil)
+}
+
+func decryptCommit(trader ed25519.PrivateKey, commit []byte) ([]byte, error) {
+	if len(commit) < saltSize {
+		return nil, fmt.Errorf("commit has %d bytes, expected at least %d", len(commit), saltSize)
+	}
+	aead, nonce := newCommitCipher(trader, commit[:saltSize])
+	return aead.Open(nil, nonce, commit[saltSize:], nil)
+}

@@ -1,0 +1,232 @@
+// Package session submits one trader's bids in order and at most once, also across crashes.
+//
+// A bid has a client ID of the trader's choice. The session selects its round, seals it, syncs it to a journal, and only then
+// sends it. After a crash the trader submits again, in the original order, every bid whose answer it has not saved. The session
+// finds the client ID in the journal, and looks that bid up instead of making another.
+//
+// Invariants:
+//   - One client ID makes at most one sealed bid, while the session remembers it (see Options.RetainedBids).
+//   - A failure is durable before it is returned, and its bid is never sent again.
+//   - A bid from an earlier call is sent only if a lookup has shown that its round is open and lacks it.
+//   - The stored bids of one round are in the order of the first Submit calls for them.
+package session
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+const (
+	// MaxClientIDSize is in bytes.
+	MaxClientIDSize = 128
+	// MaxPendingBids carries 50,000 bids a second at the 160 ms that an acknowledgement takes across regions.
+	MaxPendingBids = 8192
+	// DefaultRetainedBids take about 70 MB of disk and 200 MB of memory.
+	DefaultRetainedBids = 1_000_000
+	// maxActiveLookups bounds the requests of a replay, each of which asks for one bid.
+	maxActiveLookups = 256
+)
+
+var (
+	// ErrInvalidBid marks a Bid that the session has ignored. Its client ID stays unused.
+	ErrInvalidBid = errors.New("invalid bid")
+	// ErrClientIDConflict marks a Bid whose client ID was used for another payload or round number. The first bid is unaffected.
+	ErrClientIDConflict = errors.New("client ID conflict")
+	// ErrJournalFailed is the cause of an unknown outcome after a failed write. The session sends no further bid until it is opened again.
+	ErrJournalFailed = errors.New("journal failed")
+	// ErrClosed is the cause with which Close ends the pending bids.
+	ErrClosed = errors.New("session closed")
+)
+
+// Options configures a Session.
+type Options struct {
+	// JournalDirectory is created if it is absent, locked, and bound to the client's market and the trader.
+	// Without one, the session forgets its client IDs and its order when it ends.
+	JournalDirectory string
+	// RetainedBids is how many of the latest bids are remembered at least. A journal also keeps all bids of open rounds.
+	// A forgotten client ID makes a new bid. 0 selects DefaultRetainedBids.
+	RetainedBids int
+}
+
+// Bid is what a trader submits.
+type Bid struct {
+	// ClientID identifies the bid in a repeated call. If it is empty, every call makes a new bid.
+	ClientID string
+	Round    RoundSelector
+	Payload  []byte
+}
+
+// Result describes a stored bid.
+type Result struct {
+	Receipt *proof.Receipt
+	// Sealed is nil in a repeated call, once the session has dropped the bid's bytes.
+	Sealed *bid.Sealed
+}
+
+// Pending is the future answer to a bid.
+type Pending struct {
+	done   chan struct{}
+	result Result
+	err    error
+}
+
+// Done returns a channel that is closed once Wait would return at once.
+func (p *Pending) Done() <-chan struct{} { return p.done }
+
+// Wait returns the answer, at the latest just after the context of Submit has ended. An error is ErrInvalidBid,
+// ErrClientIDConflict or one of client.Client.Submit. A *client.RefusalError and client.ErrNotSent are final for the client ID.
+// After a *client.UnknownOutcomeError, whose Bid may have no bytes, submit the same Bid again.
+func (p *Pending) Wait() (Result, error) {
+	<-p.done
+	return p.result, p.err
+}
+
+func (p *Pending) finish(result Result, err error) *Pending {
+	p.result, p.err = result, err
+	close(p.done)
+	return p
+}
+
+// Session is one trader's ordered stream of bids. It is safe for concurrent use.
+type Session struct {
+	client   *client.Client
+	trader   ed25519.PrivateKey
+	sequence *client.Sequence
+	index    *index
+	// journal is nil without Options.JournalDirectory.
+	journal      *journal
+	closeJournal func() error
+	lookups      *semaphore.Weighted
+	// pendingSlots has one element for each unanswered bid.
+	pendingSlots chan struct{}
+
+	// submitting gives the calls of Submit their order, and guards the two fields after it.
+	submitting *semaphore.Weighted
+	rounds     roundResolver
+	// lastAppended is closed once the latest new bid has its position in the journal.
+	lastAppended chan struct{}
+
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	bids     sync.WaitGroup
+}
+
+// Open starts or continues a session, without contacting the network. It fails if the journal is damaged,
+// because a forgotten client ID could make a second bid. Close the session before the client.
+func Open(connection *client.Client, trader ed25519.PrivateKey, options Options) (*Session, error) {
+	if len(trader) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(trader), ed25519.PrivateKeySize)
+	} else if options.RetainedBids < 0 {
+		return nil, fmt.Errorf("RetainedBids is %d, expected at least 0", options.RetainedBids)
+	}
+	s := &Session{
+		client: connection, trader: bytes.Clone(trader), index: newIndex(cmp.Or(options.RetainedBids, DefaultRetainedBids)),
+		lookups: semaphore.NewWeighted(maxActiveLookups), pendingSlots: make(chan struct{}, MaxPendingBids),
+		submitting: semaphore.NewWeighted(1), lastAppended: make(chan struct{}),
+	}
+	close(s.lastAppended)
+	sessionID := newSessionID()
+	if path := options.JournalDirectory; path != "" {
+		var err error
+		if s.journal, s.closeJournal, err = startJournal(path, connection.GetChain(), s.trader, s.index); err != nil {
+			return nil, fmt.Errorf("open journal %s: %w", path, err)
+		}
+		sessionID = s.journal.sessionID
+	}
+	s.sequence, s.rounds = connection.NewSequence(sessionID), roundResolver{client: connection, lastNextRound: s.index.lastNextRound}
+	s.lifetime, s.stop = context.WithCancelCause(context.Background())
+	return s, nil
+}
+
+// Format implements fmt.Formatter, so that no format verb prints the trader's key.
+func (*Session) Format(state fmt.State, _ rune) { _, _ = state.Write([]byte("Session(redacted)")) }
+
+// Close ends the pending bids, waits for their answers and unlocks the journal.
+func (s *Session) Close() error {
+	s.stop(ErrClosed)
+	_ = s.submitting.Acquire(context.Background(), 1) // This context never ends.
+	defer s.submitting.Release(1)
+	s.bids.Wait()
+	if s.journal == nil {
+		return nil
+	}
+	return s.closeJournal()
+}
+
+// Submit adds request to the session's order, and returns without waiting for its answer. It waits only while MaxPendingBids
+// are unanswered, or to ask a gateway for the current round. ctx bounds the whole submission, so keep it alive until the answer.
+// A refused bid does not affect the later ones. If a bid with the same client ID is pending, the result is that one's.
+func (s *Session) Submit(ctx context.Context, request Bid) *Pending {
+	pending := &Pending{done: make(chan struct{})}
+	if err := s.checkBid(request); err != nil {
+		return pending.finish(Result{}, fmt.Errorf("%w: %w", ErrInvalidBid, err))
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	unregister := context.AfterFunc(s.lifetime, func() { cancel(ErrClosed) })
+	releaseContext := func() {
+		unregister()
+		cancel(nil)
+	}
+	if err := s.acquireTurn(ctx); err != nil {
+		releaseContext()
+		// Nothing is recorded, so an earlier or a later call with this client ID may store a bid.
+		return pending.finish(Result{}, s.newUnknownOutcome(record{}, err))
+	}
+	defer s.submitting.Release(1)
+
+	added := record{key: computeKey(request.ClientID), payloadHash: computeShortHash(request.Payload), isNextRound: request.Round.isNext}
+	var submit func() (Result, error)
+	known, joined, err := s.index.startCall(added, request, pending)
+	switch {
+	case err != nil || joined != nil:
+		<-s.pendingSlots
+		releaseContext()
+		return cmp.Or(joined, pending.finish(Result{}, err))
+	case known != nil:
+		submit = s.prepareReplay(ctx, *known)
+	default:
+		submit = s.prepareNewBid(ctx, added, request)
+	}
+	s.bids.Go(func() {
+		result, err := submit()
+		s.index.endCall(added.key)
+		<-s.pendingSlots
+		releaseContext()
+		pending.finish(result, err)
+	})
+	return pending
+}
+
+func (s *Session) checkBid(request Bid) error {
+	if len(request.ClientID) > MaxClientIDSize {
+		return fmt.Errorf("client ID has %d bytes, expected at most %d", len(request.ClientID), MaxClientIDSize)
+	}
+	return request.Round.check(s.client.GetChain().Genesis)
+}
+
+// acquireTurn acquires submitting and one of pendingSlots, or neither.
+func (s *Session) acquireTurn(ctx context.Context) error {
+	if s.submitting.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	if s.lifetime.Err() == nil {
+		select {
+		case s.pendingSlots <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+		}
+	}
+	s.submitting.Release(1)
+	return cmp.Or(context.Cause(ctx), ErrClosed)
+}

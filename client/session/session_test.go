@@ -1,0 +1,276 @@
+package session_test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/client/session"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+func TestMain(m *testing.M) { devnettest.Main(m) }
+
+// distantOffset selects a round that stays open during a test.
+const distantOffset = 5000
+
+// trader is one test's enrolled trader in a shared devnet.
+type trader struct {
+	*client.Client
+	t                         *testing.T
+	ctx                       context.Context
+	cluster                   *devnet.Cluster
+	exchange                  *client.Exchange
+	key                       []byte
+	keyPath, journalDirectory string
+	distantRound              network.Round
+}
+
+func enrollTrader(t *testing.T, cluster *devnet.Cluster, bidsPerSecond uint32) *trader {
+	r := &trader{t: t, ctx: devnettest.NewContext(t), cluster: cluster, keyPath: filepath.Join(t.TempDir(), "key"), journalDirectory: t.TempDir()}
+	r.Client, r.exchange = devnettest.Connect(t, cluster)
+	require.NoError(t, devnettest.RunCommandInProcess(r.ctx, "", io.Discard, "key", "generate", r.keyPath))
+	var err error
+	r.key, err = client.LoadKey(r.keyPath)
+	require.NoError(t, err)
+	require.NoError(t, r.exchange.EnrollTraders(r.ctx, client.Trader{Identity: network.GetIdentity(r.key), BidsPerSecond: bidsPerSecond}))
+	r.distantRound, err = r.FindRoundAfter(r.ctx, distantOffset)
+	require.NoError(t, err)
+	return r
+}
+
+func (r *trader) openSession(connection *client.Client) *session.Session {
+	opened, err := session.Open(connection, r.key, session.Options{JournalDirectory: r.journalDirectory})
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { require.NoError(r.t, opened.Close()) })
+	return opened
+}
+
+func (r *trader) buildArguments(arguments ...string) []string {
+	return append(arguments, "--network", r.cluster.Join(devnet.NetworkFileName), "--key", r.keyPath, "--timeout", devnettest.Timeout.String())
+}
+
+func (r *trader) listBidIDs() (ids []bid.ID) {
+	var output bytes.Buffer
+	require.NoError(r.t, devnettest.RunCommandInProcess(r.ctx, "", &output, r.buildArguments("bid", "list", "--from", "1", "--json")...))
+	for line := range bytes.Lines(output.Bytes()) {
+		var receipt proof.Receipt
+		require.NoError(r.t, json.Unmarshal(line, &receipt))
+		ids = append(ids, receipt.BidID)
+	}
+	return ids
+}
+
+func TestSession(t *testing.T) {
+	cluster := devnettest.Start(t, devnet.Options{})
+	devnettest.LogNodesOnFailure(t, cluster, network.RoleGateway)
+	for _, test := range []struct {
+		name          string
+		bidsPerSecond uint32
+		run           func(*testing.T, *trader)
+	}{
+		{"RepeatsItsAnswersAfterARestart", 1000, testRepeatedAnswers},
+		{"SendsAJournaledBidOnlyInOrderAndBeforeItsCutoff", 1000, testUnsentBids},
+		{"KeepsTheOrderAroundRefusals", 50, testRefusals},
+		{"FollowsClosedRounds", 1000, testFollow},
+		{"StoresEachLineOnceAndInOrderThroughKills", 100_000, testKills},
+	} {
+		t.Run(test.name, func(t *testing.T) { test.run(t, enrollTrader(t, cluster, test.bidsPerSecond)) })
+	}
+}
+
+func testRepeatedAnswers(t *testing.T, r *trader) {
+	first := r.openSession(r.Client)
+	order := session.Bid{ClientID: "order", Round: session.SelectRoundAfter(distantOffset), Payload: []byte("secret payload")}
+	stored, err := first.Submit(r.ctx, order).Wait()
+	require.NoError(t, err)
+	late := session.Bid{ClientID: "late", Round: session.SelectRound(1 << 30)}
+	_, refusal := first.Submit(r.ctx, late).Wait()
+	require.ErrorIs(t, refusal, client.ErrUnscheduled)
+
+	_, err = session.Open(r.Client, r.key, session.Options{JournalDirectory: r.journalDirectory})
+	require.ErrorContains(t, err, "another session has locked it")
+	require.NoError(t, first.Close())
+	_, err = first.Submit(r.ctx, order).Wait()
+	require.ErrorIs(t, err, session.ErrClosed)
+	_, err = session.Open(r.Client, r.cluster.TraderKey, session.Options{JournalDirectory: r.journalDirectory})
+	require.ErrorContains(t, err, "belongs to another network, market or trader")
+
+	paths, err := filepath.Glob(filepath.Join(r.journalDirectory, "*", "*.log"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.False(t, bytes.Contains(data, stored.Sealed.ID[:]), "the round key would open a sealed bid in %s", path)
+	}
+
+	second := r.openSession(r.Client)
+	repeated, err := second.Submit(r.ctx, order).Wait()
+	require.NoError(t, err)
+	require.Equal(t, stored.Receipt.BidHash, repeated.Receipt.BidHash)
+	require.Equal(t, stored.Sealed.Bytes(), repeated.Sealed.Bytes())
+	late.Round = session.SelectNextRound()
+	_, err = second.Submit(r.ctx, late).Wait()
+	require.ErrorIs(t, err, client.ErrUnscheduled)
+	require.EqualError(t, err, refusal.Error())
+	for _, conflicting := range []session.Bid{
+		{ClientID: order.ClientID, Round: order.Round},
+		{ClientID: order.ClientID, Round: session.SelectRound(stored.Receipt.Round + 1), Payload: order.Payload},
+	} {
+		_, err = second.Submit(r.ctx, conflicting).Wait()
+		require.ErrorIs(t, err, session.ErrClientIDConflict)
+	}
+	_, err = second.Submit(r.ctx, session.Bid{ClientID: "no round"}).Wait()
+	require.ErrorIs(t, err, session.ErrInvalidBid)
+	require.Equal(t, []bid.ID{stored.Receipt.BidID}, r.listBidIDs())
+}
+
+func testUnsentBids(t *testing.T, r *trader) {
+	nearRound, err := r.FindRoundAfter(r.ctx, 2)
+	require.NoError(t, err)
+	crashed, ids := r.openSession(r.Client), map[string]bid.ID{}
+	for _, clientID := range []string{"overtaken", "first", "second"} {
+		ids[clientID] = crashed.SaveUnsentBid(t, clientID, r.distantRound)
+	}
+	crashed.SaveUnsentBid(t, "late", nearRound)
+	require.NoError(t, crashed.Close())
+	_, _, err = r.CheckInclusion(r.ctx, nearRound, network.Hash{1})
+	require.NoError(t, err)
+
+	restarted, answers := r.openSession(r.Client), map[string]*session.Pending{}
+	for _, clientID := range []string{"late", "first", "second", "new"} {
+		selector := session.SelectNextRound()
+		if clientID == "new" {
+			selector = session.SelectRound(r.distantRound)
+		}
+		answers[clientID] = restarted.Submit(r.ctx, session.Bid{ClientID: clientID, Round: selector})
+	}
+	_, err = answers["late"].Wait()
+	require.ErrorIs(t, err, client.ErrTooLate)
+	for _, gateway := range r.cluster.GetNodes(network.RoleGateway) {
+		require.NotRegexp(t, `"too_late"} [1-9]`, devnettest.RequireMetricsPage(t, gateway), "the late bid was sent")
+	}
+	added, err := answers["new"].Wait()
+	require.NoError(t, err)
+	_, err = restarted.Submit(r.ctx, session.Bid{ClientID: "overtaken", Round: session.SelectNextRound()}).Wait()
+	require.ErrorIs(t, err, client.ErrOvertaken)
+	require.Equal(t, []bid.ID{ids["first"], ids["second"], added.Receipt.BidID}, r.listBidIDs())
+}
+
+func testRefusals(t *testing.T, r *trader) {
+	bids := r.openSession(r.Client)
+	var storedIDs, uncertainIDs []bid.ID
+	for hasRefusal, hasLaterReceipt := false, false; !hasLaterReceipt; {
+		var answers []*session.Pending
+		for range 200 {
+			answers = append(answers, bids.Submit(r.ctx, session.Bid{Round: session.SelectRound(r.distantRound)}))
+		}
+		for _, answer := range answers {
+			result, err := answer.Wait()
+			require.NoError(t, r.ctx.Err())
+			if unknown, isUnknown := errors.AsType[*client.UnknownOutcomeError](err); isUnknown {
+				uncertainIDs = append(uncertainIDs, unknown.Bid.ID) // A slow machine has caused a hedge.
+			} else if err == nil {
+				storedIDs, hasLaterReceipt = append(storedIDs, result.Receipt.BidID), hasRefusal
+				continue
+			} else {
+				require.ErrorIs(t, err, client.ErrRateLimited)
+			}
+			hasRefusal = true
+		}
+	}
+	require.Equal(t, storedIDs, slices.DeleteFunc(r.listBidIDs(), func(id bid.ID) bool { return slices.Contains(uncertainIDs, id) }))
+}
+
+func testFollow(t *testing.T, r *trader) {
+	next, stop := iter.Pull2(r.ListBids(r.ctx, r.key, client.ListOptions{FirstRound: 1, Follow: true}))
+	defer stop()
+	for range 2 {
+		submitted, err := devnettest.SubmitBid(r.ctx, r.Client, r.key, nil)
+		require.NoError(t, err)
+		listed, err, _ := next()
+		require.NoError(t, err)
+		require.Equal(t, submitted.BidHash, listed.BidHash)
+		require.NoError(t, listed.Verify(r.GetChain()))
+	}
+
+	identity, marketID := network.GetIdentity(r.key), r.GetChain().MarketID
+	gateway := tuvalov1connect.NewBidServiceClient(http.DefaultClient, r.GetChain().GetGateways()[0].URL)
+	defer http.DefaultClient.CloseIdleConnections()
+	for name, signature := range map[string]network.Signature{
+		"another trader": network.Sign(r.cluster.TraderKey, bid.ComputeListDigest(marketID, identity, 1, 0)),
+		"another page":   network.Sign(r.key, bid.ComputeListDigest(marketID, identity, 2, 0)),
+		"another market": network.Sign(r.key, bid.ComputeListDigest(network.Hash{}, identity, 1, 0)),
+	} {
+		_, err := gateway.ListBids(r.ctx, connect.NewRequest(&tuvalov1.ListBidsRequest{Trader: identity[:], FirstRound: 1, Signature: signature[:]}))
+		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), name)
+	}
+}
+
+// testKills kills "bid stream" once for each gateway, and then that gateway under the next stream. Each stream gets all lines again.
+func testKills(t *testing.T, r *trader) {
+	const linesPerStep = 150
+	gateways := r.cluster.GetNodes(network.RoleGateway)
+	var answeredIDs []bid.ID
+	for run := range len(gateways) + 1 {
+		command := devnettest.NewCommand(r.ctx, r.buildArguments("bid", "stream", "--journal", r.journalDirectory)...)
+		command.Stderr = t.Output()
+		input, inputErr := command.StdinPipe()
+		output, outputErr := command.StdoutPipe()
+		require.NoError(t, errors.Join(inputErr, outputErr, command.Start()))
+		writeLine := func(index int) {
+			_, err := fmt.Fprintf(input, `{"client_id": "%d", "round": %d, "payload": "%04x"}`+"\n", index, r.distantRound, index)
+			require.NoError(t, err)
+		}
+		for index := range linesPerStep {
+			writeLine(index)
+		}
+		// linesPerStep lines are unanswered at all times.
+		lines, endIndex := bufio.NewScanner(output), len(answeredIDs)+3*linesPerStep
+		for index := range endIndex {
+			require.True(t, lines.Scan())
+			receipt, err := proof.ParseReceipt(lines.Bytes())
+			require.NoError(t, err, lines.Text())
+			require.Equal(t, strconv.Itoa(index), receipt.ClientID)
+			if index == len(answeredIDs) {
+				answeredIDs = append(answeredIDs, receipt.BidID)
+			}
+			require.Equal(t, answeredIDs[index], receipt.BidID)
+			if run < len(gateways) || index+linesPerStep < endIndex {
+				writeLine(index + linesPerStep)
+			}
+			if run < len(gateways) && index == endIndex-2*linesPerStep {
+				gateways[run].Kill()
+			}
+		}
+		require.NoError(t, command.Process.Kill())
+		require.Error(t, command.Wait())
+		if run < len(gateways) {
+			require.NoError(t, gateways[run].Start())
+			devnettest.WaitForReadiness(t, gateways[run], "ok")
+		}
+	}
+	require.Equal(t, answeredIDs, r.listBidIDs())
+}

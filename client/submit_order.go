@@ -1,0 +1,146 @@
+package client
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// Sequence makes one trader's bids enter each round in the order of their numbers, while all of them are under way at once.
+// A refused bid does not affect its successors. Package session numbers the bids for you. It is safe for concurrent use.
+type Sequence struct {
+	client    *Client
+	sessionID uint64
+
+	mutex sync.Mutex
+	// rounds holds each round's unreleased *Position values, by ascending number.
+	rounds map[network.Round]*list.List
+}
+
+// NewSequence starts or continues the session with sessionID, which should be random.
+func (c *Client) NewSequence(sessionID uint64) *Sequence {
+	return &Sequence{client: c, sessionID: sessionID, rounds: map[network.Round]*list.List{}}
+}
+
+// Position is one bid's position in a Sequence. Later bids of its round wait until Submit or Release is called.
+type Position struct {
+	sequence *Sequence
+	round    network.Round
+	number   uint64
+	// element is nil after Release. The sequence's mutex guards it.
+	element *list.Element
+	// queued is closed once the bid is in the client's queue, or released.
+	queued     chan struct{}
+	markQueued func()
+}
+
+// ReservePosition adds a bid for round, which need not be sealed yet. number must be positive.
+// The bid is refused with ErrOvertaken if the round holds one whose number is not lower.
+func (s *Sequence) ReservePosition(round network.Round, number uint64) *Position {
+	p := &Position{sequence: s, round: round, number: number, queued: make(chan struct{})}
+	p.markQueued = sync.OnceFunc(func() { close(p.queued) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.rounds[round] == nil {
+		s.rounds[round] = list.New()
+	}
+	predecessor := s.rounds[round].Back()
+	for predecessor != nil && predecessor.Value.(*Position).number > number {
+		predecessor = predecessor.Prev()
+	}
+	if predecessor == nil {
+		p.element = s.rounds[round].PushFront(p)
+	} else {
+		p.element = s.rounds[round].InsertAfter(p, predecessor)
+	}
+	return p
+}
+
+// Submit is Client.Submit for the position's bid, followed by Release. Even after an unknown
+// outcome, no copy of the bid that it has sent can enter the round behind a later bid.
+func (p *Position) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
+	defer p.Release()
+	return p.sequence.client.submitAt(ctx, sealed, p)
+}
+
+// Release lets later bids go ahead. It may be repeated.
+func (p *Position) Release() {
+	s := p.sequence
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if p.element == nil {
+		return
+	}
+	if s.rounds[p.round].Remove(p.element); s.rounds[p.round].Len() == 0 {
+		delete(s.rounds, p.round)
+	}
+	p.element = nil
+	p.markQueued()
+}
+
+// findPredecessor returns the unreleased position just before p, or nil.
+func (p *Position) findPredecessor() *Position {
+	p.sequence.mutex.Lock()
+	defer p.sequence.mutex.Unlock()
+	if p.element == nil || p.element.Prev() == nil {
+		return nil
+	}
+	return p.element.Prev().Value.(*Position)
+}
+
+// waitForPredecessors returns once all earlier bids are queued, or ctx has ended. Otherwise bids that
+// wait at a gateway could fill the upload window ahead of their predecessor.
+func (p *Position) waitForPredecessors(ctx context.Context) {
+	var awaited *Position
+	for predecessor := p.findPredecessor(); predecessor != nil && predecessor != awaited; predecessor = p.findPredecessor() {
+		select {
+		case <-predecessor.queued:
+			awaited = predecessor
+		case <-ctx.Done():
+			return
+		case <-p.sequence.client.lifetime.Done():
+			return
+		}
+	}
+}
+
+func hasOrderedBid(items []*submission) bool {
+	return slices.ContainsFunc(items, func(item *submission) bool { return item.position != nil })
+}
+
+// encodePositions returns the field positions of a request for items, with their current predecessors.
+func encodePositions(items []*submission) []*tuvalov1.BidPosition {
+	if !hasOrderedBid(items) {
+		return nil
+	}
+	positions := make([]*tuvalov1.BidPosition, len(items))
+	for index, item := range items {
+		positions[index] = &tuvalov1.BidPosition{}
+		if p := item.position; p != nil {
+			positions[index].SessionId, positions[index].Number = p.sequence.sessionID, p.number
+			if predecessor := p.findPredecessor(); predecessor != nil && predecessor.number < p.number {
+				positions[index].Predecessor = predecessor.number
+			}
+		}
+	}
+	return positions
+}
+
+func isPredecessorMissing(verdict *tuvalov1.Verdict) bool {
+	return verdict.GetRefusal().GetReason() == tuvalov1.RefusalReason_REFUSAL_REASON_PREDECESSOR_MISSING
+}
+
+func (s *batchSender) warnOfIgnoredPositions() {
+	s.orderWarning.Do(func() {
+		cmp.Or(s.client.options.Logger, slog.Default()).Warn("the market does not keep a session's bids in order until " +
+			"all of its gateways are upgraded; to order two bids, wait for the first receipt")
+	})
+}

@@ -1,0 +1,269 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// handoverDelay separates two proposals of one session, so that they almost always reach the log in their order.
+	// It is below batchSpacing, so it delays no batch that is on time.
+	handoverDelay = time.Millisecond
+	// holdTimeout bounds a bid's wait for its predecessor. It outlasts a hedge of the predecessor between regions.
+	holdTimeout = time.Second
+	// holdCheckInterval is how often the log is read for predecessors that another gateway has stored.
+	holdCheckInterval = 5 * time.Millisecond
+	// sessionIdleTimeout is how long a session without bids is remembered at least.
+	sessionIdleTimeout = 2 * batchTimeout
+	// maxRefusalCount bounds the refusals that are remembered, because a shed bid's signature is unchecked.
+	maxRefusalCount = 1 << 18
+)
+
+// sequencer proposes each session's bids in their order, without waiting for commits. Requests and batches overtake each
+// other, so it holds a bid until its predecessor is proposed, stored or refused. The log alone guarantees the order:
+// a mistake of the sequencer costs the client a retry. It is safe for concurrent use.
+type sequencer struct {
+	// changed is signalled when a bid is held, or a held one may have become ready.
+	changed chan struct{}
+
+	mutex sync.Mutex
+	// waiting is the subset of sessions that has held bids.
+	sessions, waiting map[bidlog.SessionKey]*sessionState
+	refusalCount      int
+}
+
+type sessionState struct {
+	// proposedNumber is the last bid that is expected to be stored, and storedNumber the last that is known to be.
+	proposedNumber, storedNumber uint64
+	// refused maps the number of each bid that this gateway has refused to its predecessor, which its successor inherits.
+	refused map[uint64]uint64
+	// held ascends by number. Its bids have passed their probe and have their budgets reserved.
+	held []*Outcome
+	// isTaken is set while a batch has bids of the session that it has not proposed yet.
+	isTaken bool
+	usedAt  time.Time
+}
+
+func newSequencer() *sequencer {
+	return &sequencer{
+		changed:  make(chan struct{}, 1),
+		sessions: map[bidlog.SessionKey]*sessionState{}, waiting: map[bidlog.SessionKey]*sessionState{},
+	}
+}
+
+// getSession requires the mutex.
+func (s *sequencer) getSession(key bidlog.SessionKey) *sessionState {
+	state := s.sessions[key]
+	if state == nil {
+		state = &sessionState{refused: map[uint64]uint64{}}
+		s.sessions[key] = state
+	}
+	state.usedAt = time.Now()
+	return state
+}
+
+// resolvePredecessor skips the refused bids from number down, and returns 0 if no earlier bid is outstanding.
+func (s *sessionState) resolvePredecessor(number uint64) uint64 {
+	for number > s.storedNumber {
+		predecessor, isRefused := s.refused[number]
+		if !isRefused {
+			return number
+		}
+		number = predecessor
+	}
+	return 0
+}
+
+// takeReady removes the first held bids that can be proposed in one entry.
+func (s *sessionState) takeReady() []*Outcome {
+	count := 0
+	for ; !s.isTaken && count < len(s.held); count++ {
+		position := &s.held[count].Position
+		if position.Predecessor = s.resolvePredecessor(position.Predecessor); position.Predecessor > s.proposedNumber {
+			break
+		}
+		s.proposedNumber = max(s.proposedNumber, position.Number)
+	}
+	ready := s.held[:count]
+	s.held, s.isTaken = s.held[count:], s.isTaken || count > 0
+	return ready
+}
+
+// selectReady takes over the ordered bids of outcomes. It returns the others, and each session's bids that can be
+// proposed now, which may include some of other batches. Later bids of those sessions wait for the call of handOver.
+func (s *sequencer) selectReady(outcomes []*Outcome) (ready []*Outcome, handOver func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	added, now := map[bidlog.SessionKey]*sessionState{}, time.Now()
+	var keys []bidlog.SessionKey
+	unordered := slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
+		if outcome.Position.Number == 0 {
+			return false
+		}
+		key := outcome.GetSessionKey()
+		if added[key] == nil {
+			added[key], keys = s.getSession(key), append(keys, key)
+		}
+		outcome.heldAt, added[key].held = now, append(added[key].held, outcome)
+		return true
+	})
+	for key, state := range added {
+		slices.SortStableFunc(state.held, func(a, b *Outcome) int { return cmp.Compare(a.Position.Number, b.Position.Number) })
+		s.waiting[key] = state
+	}
+	if ready, handOver = s.takeSessions(keys); len(s.waiting) > 0 {
+		wakeup.Signal(s.changed)
+	}
+	return append(unordered, ready...), handOver
+}
+
+// takeSessions requires the mutex, and keys that are waiting. handOver is nil if ready is empty.
+func (s *sequencer) takeSessions(keys []bidlog.SessionKey) (ready []*Outcome, handOver func()) {
+	var taken []*sessionState
+	for _, key := range keys {
+		state := s.waiting[key]
+		if outcomes := state.takeReady(); len(outcomes) > 0 {
+			ready, taken = append(ready, outcomes...), append(taken, state)
+		}
+		if len(state.held) == 0 {
+			state.held = nil
+			delete(s.waiting, key)
+		}
+	}
+	if len(taken) == 0 {
+		return nil, nil
+	}
+	return ready, sync.OnceFunc(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, state := range taken {
+			state.isTaken = false
+			s.signalIfWaiting(state)
+		}
+	})
+}
+
+func (s *sequencer) signalIfWaiting(state *sessionState) {
+	if len(state.held) > 0 {
+		wakeup.Signal(s.changed)
+	}
+}
+
+// recordVerdict takes each verdict on an ordered bid, and 0 for a bid whose request has failed.
+func (s *sequencer) recordVerdict(outcome *Outcome, verdict bidlog.Verdict) {
+	position := outcome.Position
+	if position.Number == 0 || outcome.Sealed == nil || verdict == bidlog.VerdictBadSignature {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRepeated := verdict == 0 || verdict == bidlog.VerdictPredecessorMissing
+	if !verdict.IsStored() && !isRepeated && s.refusalCount >= maxRefusalCount {
+		return
+	}
+	state := s.getSession(outcome.GetSessionKey())
+	defer s.signalIfWaiting(state)
+	if verdict.IsStored() {
+		state.storedNumber = max(state.storedNumber, position.Number)
+		return
+	}
+	// The log will refuse the successors that are proposed already. Further ones must wait for the repetitions of those.
+	if position.Number <= state.proposedNumber && !outcome.heldAt.IsZero() && verdict != bidlog.VerdictOvertaken {
+		state.proposedNumber = position.Predecessor
+	}
+	if !isRepeated {
+		s.refusalCount -= len(state.refused)
+		state.refused[position.Number] = state.resolvePredecessor(position.Predecessor)
+		s.refusalCount += len(state.refused)
+	}
+}
+
+func (s *sequencer) listWaiting() []bidlog.SessionKey {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.waiting))
+}
+
+// releaseHeld is selectReady for the held bids of keys, whose last stored bids have lastNumbers.
+// It also removes those that have reached holdTimeout, or whose round is at most cutoffRound.
+func (s *sequencer) releaseHeld(keys []bidlog.SessionKey, lastNumbers []uint64, cutoffRound network.Round) (ready, expired []*Outcome, handOver func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var waitingKeys []bidlog.SessionKey
+	now := time.Now()
+	for i, key := range keys {
+		state := s.waiting[key]
+		if state == nil {
+			continue
+		}
+		state.storedNumber, waitingKeys = max(state.storedNumber, lastNumbers[i]), append(waitingKeys, key)
+		state.held = slices.DeleteFunc(state.held, func(outcome *Outcome) bool {
+			isExpired := key.Round <= cutoffRound || now.Sub(outcome.heldAt) >= holdTimeout
+			if isExpired {
+				expired = append(expired, outcome)
+			}
+			return isExpired
+		})
+	}
+	ready, handOver = s.takeSessions(waitingKeys)
+	return ready, expired, handOver
+}
+
+// pruneSessions forgets the idle sessions, and the refusals that a stored successor has made irrelevant.
+func (s *sequencer) pruneSessions() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refusalCount = 0
+	for key, state := range s.sessions {
+		if len(state.held) == 0 && !state.isTaken && time.Since(state.usedAt) > sessionIdleTimeout {
+			delete(s.sessions, key)
+			continue
+		}
+		maps.DeleteFunc(state.refused, func(number, _ uint64) bool { return number <= state.storedNumber })
+		s.refusalCount += len(state.refused)
+	}
+}
+
+// releaseHeldBids proposes or refuses the held bids that no batch has taken along, until ctx ends.
+func (a *Admitter) releaseHeldBids(ctx context.Context) {
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	prunedAt := time.Now()
+	for delay := sessionIdleTimeout; wakeup.Wait(ctx, a.sequencer.changed, delay); {
+		if time.Since(prunedAt) >= sessionIdleTimeout {
+			a.sequencer.pruneSessions()
+			prunedAt = time.Now()
+		}
+		keys := a.sequencer.listWaiting()
+		if delay = sessionIdleTimeout; len(keys) == 0 {
+			continue
+		}
+		delay = holdCheckInterval
+		lastNumbers, _ := a.Log.ReadLastNumbers(keys) // A number that is not read is 0, which releases nothing.
+		cutoffRound := a.GetTiming().CutoffRound
+		ready, expired, handOver := a.sequencer.releaseHeld(keys, lastNumbers, cutoffRound)
+		if len(ready)+len(expired) == 0 {
+			continue
+		}
+		batches.Go(func() {
+			b := &batch{Admitter: a, lifetime: ctx, endPreparation: func() {}}
+			ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+			defer cancel()
+			expired = b.refuseLate(ctx, expired, cutoffRound)
+			b.settleBudgets(expired, nil)
+			for _, outcome := range expired {
+				outcome.decideByLog(bidlog.VerdictPredecessorMissing)
+			}
+			b.storeBids(ctx, ready, handOver)
+			b.tasks.Wait()
+		})
+	}
+}

@@ -1,0 +1,211 @@
+// Package bidlist finds one trader's bids in the bid log, a page at a time.
+//
+// No file indexes bids by trader, so a page reads its rounds. To leave the cores and the disk to openings, each page has a
+// budget, one is read at a time, and a pause of the same duration follows it. See journal/bid-list.md.
+package bidlist
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/costcache"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+const (
+	// MaxPageBids bounds Page.Receipts.
+	MaxPageBids = 1024
+	// pageBudget is the number of bytes after which a page ends. Each round counts for roundCost more.
+	pageBudget = 16 << 20
+	roundCost  = 2 << 10
+	// maxPause keeps a page that has waited for a repair from delaying the next one as long again.
+	maxPause = time.Second
+	// queueCount queues take turns. Enrolled traders are spread over all but the first.
+	queueCount = 256
+)
+
+// cacheLimits is in bids, which take 4 bytes each.
+var cacheLimits = costcache.Limits{Count: 64, IdleSize: 1 << 18, Size: 1 << 22}
+
+// Cursor is an index in the order of a round.
+type Cursor struct {
+	Round network.Round
+	Index uint64
+}
+
+// Page is a trader's bids from one Cursor to the next.
+type Page struct {
+	// Receipts are unsigned.
+	Receipts []proof.Receipt
+	Next     Cursor
+	// IsLast is set if no round from Next on was to be listed.
+	IsLast           bool
+	ExpiredThrough   network.Round
+	IncompleteRounds roundset.Set
+}
+
+// Lister is safe for concurrent use.
+type Lister struct {
+	log *bidlog.Log
+	// queues each let one call wait for reading, so that one trader's calls, or those of made-up identities, cannot crowd out the others.
+	queues [queueCount]*semaphore.Weighted
+	// reading guards the values of prefixes.
+	reading *semaphore.Weighted
+	// prefixes holds the start of each bid's trader, so that a round is read once for all traders that follow it.
+	prefixes costcache.Cache[cacheKey, []uint32]
+}
+
+type cacheKey struct {
+	round     network.Round
+	loadCount uint64
+}
+
+// New returns the Lister of log.
+func New(log *bidlog.Log) *Lister {
+	l := &Lister{log: log, reading: semaphore.NewWeighted(1)}
+	for index := range l.queues {
+		l.queues[index] = semaphore.NewWeighted(1)
+	}
+	return l
+}
+
+func getPrefix(trader *network.Identity) uint32 { return binary.BigEndian.Uint32(trader[:]) }
+
+// ReadPage is linearizable. Unless includesOpen is set, the page ends with the last closed round at the latest.
+func (l *Lister) ReadPage(ctx context.Context, trader network.Identity, start Cursor, includesOpen bool) (Page, error) {
+	if err := l.log.WaitCurrent(ctx); err != nil {
+		return Page{}, err
+	}
+	if err := l.acquireTurn(ctx, trader); err != nil {
+		return Page{}, fmt.Errorf("wait for the other lists of bids: %w", err)
+	}
+	defer func(startedAt time.Time) {
+		time.AfterFunc(min(time.Since(startedAt), maxPause), func() { l.reading.Release(1) })
+	}(time.Now())
+
+	// The open rounds are read before the progress, so a round that closes in between is in both.
+	loadCount := l.log.GetLoadCount()
+	open, err := l.log.ListRoundsAtRisk()
+	if err != nil {
+		return Page{}, err
+	}
+	progress := l.log.GetProgress()
+	rounds := roundset.New(1, progress.ClosedThrough)
+	if includesOpen {
+		rounds = rounds.Union(open)
+	}
+	if start.Round <= progress.ExpiredThrough {
+		start = Cursor{Round: progress.ExpiredThrough + 1}
+	}
+	reader := pageReader{Lister: l, trader: trader, loadCount: loadCount, page: Page{Next: start, ExpiredThrough: progress.ExpiredThrough}}
+	if err := reader.readRounds(rounds.Subtract(roundset.New(1, start.Round-1))); err != nil {
+		return Page{}, err
+	}
+	reader.page.IncompleteRounds = l.log.GetIncompleteRounds().Intersect(roundset.New(start.Round, reader.page.Next.Round-1))
+	if l.log.GetLoadCount() != loadCount {
+		return Page{}, bidlog.ErrStateReplaced
+	}
+	return reader.page, nil
+}
+
+// acquireTurn acquires reading.
+func (l *Lister) acquireTurn(ctx context.Context, trader network.Identity) error {
+	queue := l.queues[0]
+	if l.log.IsEnrolled(trader) {
+		queue = l.queues[1+getPrefix(&trader)%(queueCount-1)]
+	}
+	if err := queue.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer queue.Release(1)
+	return l.reading.Acquire(ctx, 1)
+}
+
+// pageReader adds bids to page, and moves page.Next past them.
+type pageReader struct {
+	*Lister
+	trader    network.Identity
+	loadCount uint64
+	page      Page
+	cost      int
+}
+
+func (r *pageReader) readRounds(rounds roundset.Set) error {
+	for round := range rounds.All() {
+		if round > r.page.Next.Round {
+			r.page.Next = Cursor{Round: round}
+		}
+		if r.cost >= pageBudget || len(r.page.Receipts) == MaxPageBids {
+			return nil
+		}
+		if err := r.readRound(round); err != nil || r.page.Next.Round == round {
+			return err
+		}
+	}
+	r.page.IsLast = true
+	return nil
+}
+
+func (r *pageReader) readRound(round network.Round) error {
+	bidCount, err := r.log.ReadBidCount(round)
+	var indexes []uint64
+	if r.cost += roundCost; err == nil && r.page.Next.Index < bidCount {
+		r.prefixes.Use(cacheKey{round, r.loadCount}, bidCount, bidCount, cacheLimits, func(prefixes *[]uint32) {
+			indexes, err = r.findIndexes(round, prefixes, bidCount)
+		})
+	}
+	if r.page.Next.Index >= bidCount {
+		r.page.Next = Cursor{Round: round + 1}
+	}
+	if err != nil || len(indexes) == 0 {
+		return err
+	}
+	bodies, err := r.log.ReadBodies(round, indexes)
+	if err != nil {
+		return err
+	}
+	for _, body := range bodies {
+		sealed, err := bid.Parse(body)
+		if err != nil {
+			return fmt.Errorf("read a bid of round %d: %w", round, err)
+		}
+		if r.cost += len(body); sealed.Trader == r.trader {
+			r.page.Receipts = append(r.page.Receipts, proof.NewReceipt(sealed))
+		}
+	}
+	return nil
+}
+
+// findIndexes returns the next bids of round whose prefix is the trader's. It extends prefixes if it reads the bids that follow them.
+func (r *pageReader) findIndexes(round network.Round, prefixes *[]uint32, bidCount uint64) (indexes []uint64, err error) {
+	next, ownPrefix := &r.page.Next.Index, getPrefix(&r.trader)
+	visitBid := func(prefix uint32, cost int) (hasRoom bool) {
+		if prefix == ownPrefix {
+			indexes = append(indexes, *next)
+		}
+		*next, r.cost = *next+1, r.cost+cost
+		return r.cost < pageBudget && len(r.page.Receipts)+len(indexes) < MaxPageBids
+	}
+	for *next < uint64(len(*prefixes)) {
+		if !visitBid((*prefixes)[*next], 4) {
+			return indexes, nil
+		}
+	}
+	if *next < bidCount {
+		err = r.log.ScanHeaders(round, *next, func(header *bidlog.Header) bool {
+			if header.Index == uint64(len(*prefixes)) {
+				*prefixes = append(*prefixes, getPrefix(&header.Trader))
+			}
+			return visitBid(getPrefix(&header.Trader), int(header.Size))
+		})
+	}
+	return indexes, err
+}

@@ -1,0 +1,57 @@
+package bidlist
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+func storeBids(cluster *bidlogtest.Cluster, trader string, round network.Round, bidCount, payloadSize int) (receipts []proof.Receipt) {
+	encapsulation := cluster.NewSealer(round).Encapsulate(cluster.EnrollTrader(trader, 0))
+	var bids []*bidlog.Submission
+	for index := range bidCount {
+		bids = append(bids, cluster.Seal(encapsulation, bid.NewID(), make([]byte, payloadSize)))
+		receipts = append(receipts, proof.NewReceipt(bids[index].Sealed))
+	}
+	cluster.Submit(bids...)
+	return receipts
+}
+
+func listAll(t *testing.T, lister *Lister, trader network.Identity, first network.Round, includesOpen bool) (receipts []proof.Receipt, pageCount int) {
+	for page := (Page{Next: Cursor{Round: first}}); !page.IsLast; pageCount++ {
+		var err error
+		page, err = lister.ReadPage(t.Context(), trader, page.Next, includesOpen)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(page.Receipts), MaxPageBids)
+		receipts = append(receipts, page.Receipts...)
+	}
+	return receipts, pageCount
+}
+
+func TestPagesHaveEachOwnBidOnceAndInOrder(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	lister := New(cluster.AddReplica().Log)
+	expected := storeBids(cluster, "own", 3, 2, 0)
+	storeBids(cluster, "other", 5, pageBudget/bid.MaxPayloadSize, bid.MaxPayloadSize)
+	expected = append(expected, storeBids(cluster, "own", 5, MaxPageBids+1, 0)...)
+	trader, closedCount := expected[0].Trader, len(expected)
+	cluster.CloseRounds(10, 0)
+	for range 2 { // The second pass reads the cached prefixes, and extends those of the open round.
+		expected = append(expected, storeBids(cluster, "own", 90, 1, 0)...)
+		receipts, _ := listAll(t, lister, trader, 1, true)
+		require.Equal(t, expected, receipts)
+	}
+	receipts, pageCount := listAll(t, New(lister.log), trader, 4, false)
+	require.Equal(t, expected[2:closedCount], receipts)
+	require.Equal(t, 3, pageCount, "pageBudget ends the first page, and MaxPageBids the second")
+
+	trader[len(trader)-1]++
+	receipts, _ = listAll(t, lister, trader, 1, true)
+	require.Empty(t, receipts, "an identity with the same prefix")
+}

@@ -1,0 +1,153 @@
+package bidlog
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A trader's session sends bids without waiting for receipts, and retries and hedges reorder them. Only the log sees all
+// copies in one order, so it enforces theirs. It keeps the number of each session's last bid in each open round:
+//
+//	'u' round trader session ID  the number of the last stored bid
+//
+// A bid is stored only if Predecessor <= last < Number. The right half is the guarantee: stored numbers ascend.
+// The left half keeps a bid that arrives early from shutting out its predecessor. See journal/session-order.md.
+
+const (
+	// commandAppendOrdered is a count (4) of positionItem, those items, and the body of a commandAppend.
+	commandAppendOrdered byte = 80
+	prefixSession        byte = 'u'
+)
+
+// SessionOrderFormat is the first format of the group in which a Submission may have a Position.
+const SessionOrderFormat = 5
+
+// Position orders a bid among those of its trader's session. Number is 0 for a bid without an order.
+type Position struct {
+	SessionID, Number uint64
+	// Predecessor is the number of the bid that has to be stored first, or 0.
+	Predecessor uint64
+}
+
+// SessionKey names the bids of one session in one round.
+type SessionKey struct {
+	Round     network.Round
+	Trader    network.Identity
+	SessionID uint64
+}
+
+// GetSessionKey requires a Position.
+func (s *Submission) GetSessionKey() SessionKey {
+	return SessionKey{s.Sealed.Round, s.Sealed.Trader, s.Position.SessionID}
+}
+
+func (k SessionKey) encode() []byte {
+	return appendUint64(append(makeRoundKey(prefixSession, k.Round), k.Trader[:]...), k.SessionID)
+}
+
+// ReadLastNumbers returns the number of the last bid that this replica has applied for each of keys. It is 0 in a closed round.
+func (l *Log) ReadLastNumbers(keys []SessionKey) ([]uint64, error) {
+	numbers := make([]uint64, len(keys))
+	return numbers, l.group.View(func(state pebble.Reader) (err error) {
+		for i := 0; i < len(keys) && err == nil; i++ {
+			numbers[i], err = readUint64(state, keys[i].encode())
+		}
+		return err
+	})
+}
+
+type positionItem struct {
+	BidIndex uint32
+	Position
+}
+
+// encodeAppendHeader returns what precedes the body of a commandAppend in the command for submissions.
+func encodeAppendHeader(submissions []*Submission) []byte {
+	var items []positionItem
+	for i, submission := range submissions {
+		if submission.Position.Number > 0 {
+			items = append(items, positionItem{uint32(i), submission.Position})
+		}
+	}
+	if len(items) == 0 {
+		return []byte{commandAppend}
+	}
+	header := binary.BigEndian.AppendUint32([]byte{commandAppendOrdered}, uint32(len(items)))
+	header, _ = binary.Append(header, binary.BigEndian, items) // The type has a fixed size.
+	return header
+}
+
+func (m *Machine) applyOrderedAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
+	counts, body := cutItems[uint32](body, 1)
+	if len(counts) == 0 {
+		return nil, nil
+	}
+	items, body := cutItems[positionItem](body, counts[0])
+	order := sessionOrder{positions: make(map[int]Position, len(items)), lastNumbers: map[SessionKey]*lastNumber{}}
+	for _, item := range items {
+		order.positions[int(item.BidIndex)] = item.Position
+	}
+	return m.appendBids(batch, body, &order)
+}
+
+// sessionOrder checks the positions of one command, and writes one key for each session, however many bids it has added.
+// The zero value has no positions.
+type sessionOrder struct {
+	// positions is indexed like the command's bids.
+	positions   map[int]Position
+	lastNumbers map[SessionKey]*lastNumber
+	changed     []*lastNumber
+}
+
+type lastNumber struct {
+	key       []byte
+	number    uint64
+	isChanged bool
+	// isRoundFull spares each successor of a bid with VerdictRoundFull a repetition that would get the same verdict.
+	isRoundFull bool
+}
+
+// checkPosition returns VerdictAdmissible if the bid at index may be stored now. The caller then passes last to recordVerdict.
+func (o *sessionOrder) checkPosition(state pebble.Reader, index int, item appendItem) (_ Verdict, last *lastNumber, err error) {
+	position, isOrdered := o.positions[index]
+	if !isOrdered {
+		return VerdictAdmissible, nil, nil
+	}
+	key := SessionKey{item.sealed.Round, item.sealed.Trader, position.SessionID}
+	if last = o.lastNumbers[key]; last == nil {
+		last = &lastNumber{key: key.encode()}
+		last.number, err = readUint64(state, last.key)
+		o.lastNumbers[key] = last
+	}
+	switch {
+	case position.Number <= last.number:
+		return VerdictOvertaken, nil, err
+	case last.isRoundFull:
+		return VerdictRoundFull, nil, err
+	case position.Predecessor > last.number:
+		return VerdictPredecessorMissing, nil, err
+	}
+	return VerdictAdmissible, last, err
+}
+
+func (o *sessionOrder) recordVerdict(index int, last *lastNumber, verdict Verdict) {
+	if last == nil {
+		return
+	} else if last.isRoundFull = verdict == VerdictRoundFull; verdict != VerdictStored {
+		return
+	}
+	if last.number = o.positions[index].Number; !last.isChanged {
+		last.isChanged, o.changed = true, append(o.changed, last)
+	}
+}
+
+func (o *sessionOrder) saveNumbers(batch *pebble.Batch) (err error) {
+	for _, last := range o.changed {
+		err = errors.Join(err, batch.Set(last.key, appendUint64(nil, last.number), nil))
+	}
+	return err
+}

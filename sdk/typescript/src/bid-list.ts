@@ -1,0 +1,58 @@
+// Reads the pages of a trader's own bids.
+import { hexToBytes } from "@noble/hashes/utils.js";
+import type { Scope } from "./deadline.js";
+import type { TraderKey } from "./ed25519.js";
+import { VerificationError } from "./errors.js";
+import type { ListBidsResponse } from "./generated/tuvalo/v1/gateway_pb.js";
+import type { NodePool } from "./nodes.js";
+import { decodeReceipt, type Receipt, verifyReceipt } from "./statements.js";
+
+/** A page may wait for its turn at a gateway, and a hedge would take another gateway's. */
+const EXTRA_HEDGE_DELAY_MS = 1000;
+
+/** Rounds whose bids a list may lack. The bids that are left of an incomplete round are listed. */
+export interface ListGap {
+  firstRound: number;
+  lastRound: number;
+  reason: "expired" | "incomplete";
+}
+
+export type ListEntry = { receipt: Receipt; gap?: undefined } | { receipt?: undefined; gap: ListGap };
+
+/** An index in the order of a round. */
+export interface ListCursor {
+  round: number;
+  index: bigint;
+}
+
+export interface BidPage {
+  entries: ListEntry[];
+  /** Undefined after the last page. */
+  next: ListCursor | undefined;
+}
+
+function listGaps(start: ListCursor, { expiredRound, incompleteRounds }: ListBidsResponse): ListGap[] {
+  const gaps = incompleteRounds.map(({ firstRound, lastRound }): ListGap => ({ firstRound: Number(firstRound), lastRound: Number(lastRound), reason: "incomplete" }));
+  return expiredRound < start.round ? gaps : [{ firstRound: start.round, lastRound: Number(expiredRound), reason: "expired" }, ...gaps];
+}
+
+export async function fetchBidPage(nodes: NodePool, scope: Scope, trader: TraderKey, start: ListCursor, waitForClose: boolean): Promise<BidPage> {
+  const [{ chain }, identity] = [nodes, hexToBytes(trader.identity)];
+  const signature = await trader.sign(chain.startMarketDigest("tuvalo/bid-list/v1").addFixed(identity).addUint64(start.round).addUint64(start.index).sum());
+  const request = { trader: identity, firstRound: BigInt(start.round), firstIndex: start.index, signature, waitForClose };
+  const dueAtMs = waitForClose ? chain.genesis.getTriggerTimeMs(start.round) : undefined;
+  return nodes.call(scope, { roles: ["gateways"], dueAtMs, extraHedgeDelayMs: EXTRA_HEDGE_DELAY_MS }, async (gateway, signal) => {
+    const answer = await gateway.bids.listBids(request, { signal });
+    const [next, isLast] = [{ round: Number(answer.nextRound), index: answer.nextIndex }, answer.isLastPage && !waitForClose];
+    if (!isLast && (next.round < start.round || (next.round === start.round && next.index <= start.index))) {
+      throw new VerificationError("the next page does not start after this one");
+    }
+    const receipts = answer.receipts.map((receipt) => decodeReceipt(receipt));
+    if (receipts.some((receipt, index) => receipt.trader !== trader.identity || receipt.round < (receipts[index - 1] ?? start).round || receipt.round > next.round)) {
+      throw new VerificationError("a receipt is for another trader, or for a round outside the page");
+    }
+    await nodes.verifyAnswer(gateway, signal, () => Promise.all(receipts.map((receipt) => verifyReceipt(chain, receipt))));
+    await Promise.all([...new Set(receipts.map((receipt) => receipt.gateway))].map((signer) => nodes.requireCurrentGateway(gateway, signal, signer)));
+    return { entries: [...listGaps(start, answer).map((gap) => ({ gap })), ...receipts.map((receipt) => ({ receipt }))], next: isLast ? undefined : next };
+  });
+}
