@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -98,8 +100,9 @@ func (c *Client) fetchBidPage(ctx context.Context, trader ed25519.PrivateKey, st
 		}
 		return c.verifyBidPage(ctx, gateway, request, response.Msg)
 	})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		err = fmt.Errorf("the gateways need an upgrade for this call: %w", err)
+	// A gateway of wire level 4 answers an unknown procedure as a proxy would.
+	if failure, isUnmarked := errors.AsType[*proxyerror.Error](err); isUnmarked && failure.Status == http.StatusNotFound {
+		err = fmt.Errorf("the gateways may need an upgrade for this call: %w", err)
 	}
 	if err != nil {
 		return bidPage{}, fmt.Errorf("list the bids from round %d: %w", start.round, err)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,8 @@ const (
 	cutoffLifetime = 5 * time.Second
 	// nextRoundSlack covers sealing with a round's first pairing, the spacing of batches and short pauses.
 	nextRoundSlack = 25 * time.Millisecond
+	// maxFirstLatency is that of four regions. One election inflates a gateway's needed margin for a minute, and an outage a query.
+	maxFirstLatency = 250 * time.Millisecond
 )
 
 // cutoffTracker lets FindNextRound follow the cutoffs by the monotonic clock.
@@ -27,6 +30,8 @@ type cutoffObservation struct {
 	Progress
 	// networkTime is the nodes' time at receivedAt.
 	receivedAt, networkTime time.Time
+	// firstLatency estimates the latency of a client that has submitted no bid.
+	firstLatency time.Duration
 }
 
 func (o *cutoffObservation) isCurrent() bool {
@@ -43,19 +48,12 @@ func (c *Client) FindNextRound(ctx context.Context, delay time.Duration) (networ
 	if err != nil {
 		return 0, err
 	}
-	latency := c.latency.estimateHighLatency()
-	if latency == 0 {
-		// A close and its offer cross the same links as a bid and its probe.
-		latency = min(o.neededMargin, maxFirstLatency)
-	}
+	latency := cmp.Or(c.latency.estimateHighLatency(), o.firstLatency)
 	storedAt := o.networkTime.Add(time.Since(o.receivedAt) + max(delay, latency) + nextRoundSlack)
 	lastMissed := max(c.genesis.GetDueRound(storedAt.Add(max(o.cutoffMargin, c.triggers.sendMargin))),
 		o.CutoffRound, o.FirstScheduledRound-1, c.triggers.getLastDueRound(c.genesis))
 	return lastMissed + 1, c.genesis.CheckRound(lastMissed + 1)
 }
-
-// maxFirstLatency is that of four regions. A gateway's needed margin is a maximum, which one election inflates for a minute.
-const maxFirstLatency = 200 * time.Millisecond
 
 func (c *Client) fetchCutoffObservation(ctx context.Context) (*cutoffObservation, error) {
 	if o := c.cutoffs.latest.Load(); o.isCurrent() {
@@ -68,12 +66,17 @@ func (c *Client) fetchCutoffObservation(ctx context.Context) (*cutoffObservation
 	if o := c.cutoffs.latest.Load(); o.isCurrent() {
 		return o, nil
 	}
+	sentAt := time.Now()
 	progress, err := c.waitConclusiveProgress(ctx, limitToHalfOfDeadline(ctx, maxCutoffWait), true)
 	if err != nil {
 		return nil, err
 	}
 	now := time.Now()
 	o := &cutoffObservation{Progress: progress, receivedAt: now, networkTime: now.Add(c.triggers.latest.Load().clockOffset)}
+	// A close and its offer cross the same links as a bid and its probe.
+	o.firstLatency = min(now.Sub(sentAt)+progress.neededMargin, maxFirstLatency)
+	// Otherwise Seal would fetch and verify the epoch after the round is selected. It reports any error.
+	_, _ = c.GetScheduleEntry(ctx, max(progress.CutoffRound+1, progress.FirstScheduledRound))
 	c.cutoffs.latest.Store(o)
 	return o, nil
 }

@@ -179,7 +179,10 @@ func (s *Session) Submit(ctx context.Context, request Bid) *Pending {
 		cancel(nil)
 	}
 	if err := s.acquireTurn(ctx); err != nil {
-		releaseContext()
+		defer releaseContext()
+		if request.ClientID == "" {
+			return pending.finish(Result{}, markNotSent(ctx, err))
+		}
 		// Nothing is recorded, so an earlier or a later call with this client ID may store a bid.
 		return pending.finish(Result{}, s.newUnknownOutcome(record{}, err))
 	}

@@ -78,7 +78,7 @@ func Register(runtime *node.Runtime, config Config) {
 
 	submissions := &submitService{
 		admitter: config.Admitter, barrier: barrier, signer: signer, metrics: metrics,
-		isDiskFull: runtime.Data.IsBlocked, getScheduledRange: follower.GetScheduledRange, getActiveFormat: config.Group.GetActiveFormat,
+		isDiskFull: runtime.Data.IsBlocked, getScheduledRange: follower.GetScheduledRange, replica: config.Group,
 	}
 	bids := &bidService{
 		marketID: runtime.MarketID, rounds: rounds, barrier: barrier, signer: signer,

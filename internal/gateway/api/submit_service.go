@@ -68,7 +68,13 @@ type submitService struct {
 	metrics           *metrics
 	isDiskFull        func() bool
 	getScheduledRange func() (first, last network.Round)
-	getActiveFormat   func() uint32
+	replica           replicaReader
+}
+
+// replicaReader is the part of replication.Group that tells the group's format.
+type replicaReader interface {
+	GetStatus() replication.Status
+	WaitReadIndex(context.Context) error
 }
 
 func (s *submitService) SubmitBids(
@@ -82,7 +88,7 @@ func (s *submitService) SubmitBids(
 		return nil, newArgumentError("request has %d bids and %d bytes, expected at most %d and %d",
 			len(bids), size, maxRequestBids, maxRequestBidBytes)
 	}
-	positions, err := s.readPositions(request.Msg)
+	positions, err := readPositions(request.Msg)
 	if err != nil {
 		return nil, err
 	}
@@ -100,8 +106,7 @@ func (s *submitService) SubmitBids(
 	return response, err
 }
 
-// readPositions returns none while a gateway of the market may be unable to apply them.
-func (s *submitService) readPositions(request *tuvalov1.SubmitBidsRequest) (positions []bidlog.Position, _ error) {
+func readPositions(request *tuvalov1.SubmitBidsRequest) (positions []bidlog.Position, _ error) {
 	if count := len(request.GetPositions()); count > 0 && count != len(request.GetBids()) {
 		return nil, newArgumentError("request has %d positions, expected 0 or %d", count, len(request.GetBids()))
 	}
@@ -112,10 +117,25 @@ func (s *submitService) readPositions(request *tuvalov1.SubmitBidsRequest) (posi
 		}
 		positions = append(positions, position)
 	}
-	if len(positions) > 0 && s.getActiveFormat() < bidlog.SessionOrderFormat {
-		return nil, nil
-	}
 	return positions, nil
+}
+
+// dropUnsupportedPositions returns no positions if the group has not activated their format.
+// A replica that starts, lags or is being rebuilt reports an earlier format, so only a current one may conclude that.
+func dropUnsupportedPositions(ctx context.Context, replica replicaReader, positions []bidlog.Position) ([]bidlog.Position, error) {
+	if len(positions) == 0 || replica.GetStatus().ActiveFormat >= bidlog.SessionOrderFormat {
+		return positions, nil
+	}
+	if err := replica.WaitReadIndex(ctx); err != nil {
+		return nil, fmt.Errorf("catch up with the bid log's leader: %w", err)
+	}
+	switch status := replica.GetStatus(); {
+	case status.ActiveFormat >= bidlog.SessionOrderFormat:
+		return positions, nil
+	case !status.CaughtUp:
+		return nil, fmt.Errorf("this gateway has not caught up: %s", status.Waiting)
+	}
+	return nil, nil
 }
 
 func (s *submitService) submitBids(
@@ -126,7 +146,10 @@ func (s *submitService) submitBids(
 	if s.isDiskFull() {
 		err = replication.ErrDiskFull
 	}
-	if err := cmp.Or(err, s.barrier.CheckKeypers()); err != nil {
+	if err = cmp.Or(err, s.barrier.CheckKeypers()); err == nil {
+		positions, err = dropUnsupportedPositions(ctx, s.replica, positions)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", admission.ErrNothingStored, err)
 	}
 	outcomes, err := s.barrier.ConfirmAdmission(ctx, func() ([]admission.Outcome, error) {

@@ -1,6 +1,7 @@
 package bidlist
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -54,4 +57,24 @@ func TestPagesHaveEachOwnBidOnceAndInOrder(t *testing.T) {
 	trader[len(trader)-1]++
 	receipts, _ = listAll(t, lister, trader, 1, true)
 	require.Empty(t, receipts, "an identity with the same prefix")
+}
+
+func TestPageNamesExpiredAndIncompleteRounds(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	log, trees := cluster.Leader.Log, bidtree.NewCache(cluster.Leader.Log)
+	storeBids(cluster, "own", 2, 1, 0)
+	expected := storeBids(cluster, "own", 29, 1, 0)
+	cluster.CloseRounds(2, 2)
+	cluster.CloseRounds(30, 30)
+	for hasMore := true; hasMore; {
+		_, err := trees.SettleNext(t.Context())
+		require.NoError(t, err)
+		hasMore, err = trees.ExpireNext(t.Context(), 10, math.MaxUint64)
+		require.NoError(t, err)
+	}
+	require.NoError(t, log.MarkRounds(t.Context(), roundset.New(29, 40)))
+	page, err := New(log).ReadPage(t.Context(), expected[0].Trader, Cursor{Round: 1}, true)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, page.ExpiredThrough, network.Round(2))
+	require.Equal(t, Page{expected, Cursor{Round: 41}, true, page.ExpiredThrough, roundset.New(29, 40)}, page)
 }

@@ -73,6 +73,7 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 	}
 	var steps sync.WaitGroup
 	steps.Go(func() { s.submitDistantBid(rand.New(rand.NewPCG(s.Seed, 1))) })
+	steps.Go(func() { s.runSession(rand.New(rand.NewPCG(s.Seed, 40))) })
 	for _, planned := range s.plan.steps {
 		steps.Go(func() {
 			if time.Sleep(planned.offset); planned.waitsForEvent {
