@@ -61,13 +61,13 @@ type Options struct {
 	// IncludeDenials puts the registry's denials of an unanchored round into inclusion proofs, proofs and exports.
 	// Without them an offline verifier finds such a round undecided. Verifiers from before denials refuse a file that has any.
 	IncludeDenials bool
-	// Openers add their cores to the opening of rounds, and are trusted as with TrustGatewayKeys. See LoadOpeners.
+	// Openers add their cores to those of the gateways and the client. Their results are verified. See LoadOpeners.
 	Openers []Opener
-	// TrustGatewayKeys adds the gateways' cores to the opening of rounds. It is off by default, because a gateway that
-	// colludes with a trader can then choose between two payloads of that trader's bid after the round key is public.
-	// Set it if the client has too few cores and the gateways are trusted. See journal/bugs/two-outcomes-of-a-bid.md.
+	// TrustGatewayKeys has no effect.
+	//
+	// Deprecated: The gateways always help to open a round, and the client verifies their results.
 	TrustGatewayKeys bool
-	// Logger gets a warning if a round is overdue, if an opener fails or lies, or if a bid is stored
+	// Logger gets a warning if a round is overdue, if an opener fails, if a worker lies, or if a bid is stored
 	// in a round that is marked as incomplete. The default is slog.Default.
 	Logger *slog.Logger
 }

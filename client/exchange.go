@@ -31,9 +31,10 @@ type Exchange struct {
 	holder  Credential
 	openers []*endpoint
 	keyPool *keypool.Pool
-	// profiles maps a profileKey to its *scheduler.Profile, and warnings a warning's subject to its *rate.Sometimes.
-	profiles, warnings sync.Map
-	triggerQueries     rate.Sometimes
+	workers workerRecords
+	// warnings maps a warning's subject to its *rate.Sometimes.
+	warnings       sync.Map
+	triggerQueries rate.Sometimes
 }
 
 // NewExchange checks that key is the exchange's root key. A service should use a delegated credential instead.

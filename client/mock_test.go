@@ -18,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
@@ -39,6 +40,8 @@ type mockNetwork struct {
 	exchange *client.Exchange
 	trader   ed25519.PrivateKey
 	bids     []mockBid
+	// editValues, if set, can change or refuse a gateway's pairing values.
+	editValues func(gatewayIndex int, values []byte) error
 
 	fault          mockFault
 	remainingCount atomic.Int32
@@ -94,8 +97,7 @@ func startMockNetworkAt(t *testing.T, genesisTime time.Time, fault mockFault, fa
 	m.trader = m.DeriveKey("trader")
 	m.sealBids(t)
 	var err error
-	// Only a client that asks the gateways for keys meets the faults of GetBidKeys.
-	if m.client, err = client.New(m.Genesis, client.Options{TrustGatewayKeys: true}); err != nil {
+	if m.client, err = client.New(m.Genesis, client.Options{}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(m.client.Close)
@@ -133,8 +135,15 @@ func (m *mockNetwork) startNode(t *testing.T, identity network.Identity, index i
 // mockBid is a bid of round 2 in each of its forms.
 type mockBid struct {
 	sealed *bid.Sealed
-	key    bid.Key
+	// value is the pairing value that the gateways send.
+	value  []byte
 	opened client.OpenedBid
+}
+
+func computeValues(opener *bid.Opener, bids []*bid.Sealed) [][]byte {
+	points, _ := bid.DecodePoints(bids)
+	values := keypool.AppendValues(nil, opener, convert.Map(points, func(point bid.Point) bid.KeyRequest { return bid.KeyRequest{Point: point} }))
+	return slices.Collect(slices.Chunk(values, keypool.ValueSize))
 }
 
 // sealBids seals the last bid under the wrong epoch's key, so that it is invalid.
@@ -157,9 +166,8 @@ func (m *mockNetwork) sealBids(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		points, _ := bid.DecodePoints([]*bid.Sealed{sealed})
 		opened.Hash = sealed.ComputeHash()
-		m.bids = append(m.bids, mockBid{check(bid.Parse(sealed.Bytes())), opener.DeriveKeys([]bid.KeyRequest{{Trader: sealed.Trader, Point: points[0]}})[0], opened})
+		m.bids = append(m.bids, mockBid{check(bid.Parse(sealed.Bytes())), computeValues(opener, []*bid.Sealed{sealed})[0], opened})
 	}
 }
 
@@ -302,6 +310,7 @@ func (n *mockNode) WatchOpening(ctx context.Context, request *connect.Request[tu
 	last := &tuvalov1.WatchOpeningResponse{BidCount: first.BidCount, ByteCount: first.ByteCount, Summary: &tuvalov1.RoundSummary{
 		Release: convert.EncodeRelease(release), Root: convert.EncodeBidRoot(m.signRoot(key, round, m.getMockBids())),
 	}}
+	first.ServesPairingValues, last.ServesPairingValues = true, true
 	applyFault(ctx, m, last.Summary)
 	if err := stream.Send(applyFault(ctx, m, first)); err != nil {
 		return err
@@ -322,10 +331,16 @@ func (n *mockNode) GetSealedBids(ctx context.Context, request *connect.Request[t
 	return connect.NewResponse(applyFault(ctx, n.network, answer)), nil
 }
 
-func (n *mockNode) GetBidKeys(ctx context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest]) (*connect.Response[tuvalov1.GetBidKeysResponse], error) {
-	answer := &tuvalov1.GetBidKeysResponse{}
+func (n *mockNode) GetPairingValues(ctx context.Context, request *connect.Request[tuvalov1.GetPairingValuesRequest],
+) (*connect.Response[tuvalov1.GetPairingValuesResponse], error) {
+	answer := &tuvalov1.GetPairingValuesResponse{}
 	for _, index := range request.Msg.GetIndexes() {
-		answer.Keys = append(answer.Keys, n.network.bids[index].key[:]...)
+		answer.Values = append(answer.Values, n.network.bids[index].value...)
+	}
+	if n.network.editValues != nil {
+		if err := n.network.editValues(n.index, answer.Values); err != nil {
+			return nil, err
+		}
 	}
 	return connect.NewResponse(applyFault(ctx, n.network, answer)), nil
 }

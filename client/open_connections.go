@@ -14,20 +14,20 @@ import (
 )
 
 const (
-	// maxWindowKeys fit TCP's initial congestion window of ten packets at an MTU of 1,500.
-	maxWindowKeys = 256
-	// keyConnectionCount initial windows hold the keys that 8 cores compute in a round trip of 80 ms.
-	keyConnectionCount = 16
+	// maxWindowValues fit TCP's initial congestion window of ten packets at an MTU of 1,500.
+	maxWindowValues = 64
+	// keyConnectionCount initial windows hold the values that 8 cores compute in 40 ms, which is their share of 14,000 bids.
+	keyConnectionCount = 32
 	// keyConnectionInterval is below the idle timeout of the transport, and of common proxies.
 	keyConnectionInterval = 20 * time.Second
 )
 
-// keyConnections holds additional connections to each distant gateway, for the bid keys of live rounds.
+// keyConnections holds additional connections to each distant gateway, for the pairing values of live rounds.
 //
 // A connection is idle between rounds, so TCP resets its congestion window, and the gateway can send only ten packets
 // before it waits for a round trip. No socket option prevents that, but each connection has a window of its own.
 type keyConnections struct {
-	// requested is signalled by live rounds. A client that opens none has no such connections.
+	// requested is signalled by live rounds that need workers. A client that opens none has no such connections.
 	requested chan struct{}
 	// rotations maps the network.Member of a connected distant gateway to its *connectionRotation.
 	rotations sync.Map
@@ -53,7 +53,7 @@ func (o *opening) getRotation(gateway *endpoint) *connectionRotation {
 	return rotation
 }
 
-// maintainKeyConnections keeps the connections open from the first live round until ctx ends.
+// maintainKeyConnections keeps the connections open from the first such round until ctx ends.
 func (c *Client) maintainKeyConnections(ctx context.Context) {
 	select {
 	case <-ctx.Done():
@@ -69,7 +69,7 @@ func (c *Client) maintainKeyConnections(ctx context.Context) {
 		wakeup.Wait(ctx, c.distances.allKnown, keyConnectionInterval)
 		var probes sync.WaitGroup
 		for _, gateway := range c.nodes.getMembers(network.RoleGateway) {
-			if !c.options.TrustGatewayKeys || c.distances.getDistance(gateway) == 0 {
+			if c.distances.getDistance(gateway) == 0 {
 				c.keyConnections.rotations.Delete(gateway.member)
 				continue
 			}
@@ -103,22 +103,22 @@ func (k *keyConnections) connectGateway(ctx context.Context, gateway *endpoint, 
 	k.rotations.LoadOrStore(gateway.member, rotation)
 }
 
-// requestKeys calls request concurrently for every maxWindowKeys of indexes, each on the next connection, and concatenates the keys.
-func (r *connectionRotation) requestKeys(ctx context.Context, indexes []uint32,
+// requestValues calls request concurrently for every maxWindowValues of indexes, each on the next connection, and concatenates the values.
+func (r *connectionRotation) requestValues(ctx context.Context, indexes []uint32,
 	request func(context.Context, *endpoint, []uint32) ([]byte, error),
 ) ([]byte, error) {
 	requests, ctx := errgroup.WithContext(ctx)
-	chunks := slices.Collect(slices.Chunk(indexes, maxWindowKeys))
-	keys := make([][]byte, len(chunks))
+	chunks := slices.Collect(slices.Chunk(indexes, maxWindowValues))
+	values := make([][]byte, len(chunks))
 	for index, chunk := range chunks {
 		connection := r.getNextEndpoint()
 		requests.Go(func() (err error) {
-			keys[index], err = request(ctx, connection, chunk)
+			values[index], err = request(ctx, connection, chunk)
 			return err
 		})
 	}
 	if err := requests.Wait(); err != nil {
 		return nil, err
 	}
-	return slices.Concat(keys...), nil
+	return slices.Concat(values...), nil
 }

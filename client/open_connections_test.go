@@ -20,15 +20,15 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// distantGateway delays its status by nearMargin, and answers with each bid's index as its key.
+// distantGateway delays its status by nearMargin, and answers with each bid's index as its value.
 type distantGateway struct {
 	tuvalov1connect.UnimplementedNodeServiceHandler
-	tuvalov1connect.UnimplementedExchangeServiceHandler
+	tuvalov1connect.UnimplementedOpeningServiceHandler
 	status *tuvalov1.NodeStatus
 
 	mutex sync.Mutex
-	// keyCounts is indexed by the client's address, so it has one entry per connection.
-	keyCounts map[string]int
+	// valueCounts is indexed by the client's address, so it has one entry per connection.
+	valueCounts map[string]int
 }
 
 func (g *distantGateway) GetStatus(context.Context, *connect.Request[tuvalov1.GetStatusRequest],
@@ -37,23 +37,23 @@ func (g *distantGateway) GetStatus(context.Context, *connect.Request[tuvalov1.Ge
 	return connect.NewResponse(&tuvalov1.GetStatusResponse{Status: g.status}), nil
 }
 
-func (g *distantGateway) GetBidKeys(_ context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest],
-) (*connect.Response[tuvalov1.GetBidKeysResponse], error) {
+func (g *distantGateway) GetPairingValues(_ context.Context, request *connect.Request[tuvalov1.GetPairingValuesRequest],
+) (*connect.Response[tuvalov1.GetPairingValuesResponse], error) {
 	indexes := request.Msg.GetIndexes()
-	keys := make([]byte, len(indexes)*keypool.KeySize)
+	values := make([]byte, len(indexes)*keypool.ValueSize)
 	for offset, index := range indexes {
-		binary.BigEndian.PutUint64(keys[offset*keypool.KeySize:], index)
+		binary.BigEndian.PutUint64(values[offset*keypool.ValueSize:], index)
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.keyCounts[request.Peer().Addr] += len(indexes)
-	return connect.NewResponse(&tuvalov1.GetBidKeysResponse{Keys: keys}), nil
+	g.valueCounts[request.Peer().Addr] += len(indexes)
+	return connect.NewResponse(&tuvalov1.GetPairingValuesResponse{Values: values}), nil
 }
 
-func TestKeysOfADistantGatewayFitTheInitialCongestionWindows(t *testing.T) {
-	gateway, mux := &distantGateway{keyCounts: map[string]int{}}, http.NewServeMux()
+func TestValuesOfADistantGatewayFitTheInitialCongestionWindows(t *testing.T) {
+	gateway, mux := &distantGateway{valueCounts: map[string]int{}}, http.NewServeMux()
 	mux.Handle(tuvalov1connect.NewNodeServiceHandler(gateway))
-	mux.Handle(tuvalov1connect.NewExchangeServiceHandler(gateway))
+	mux.Handle(tuvalov1connect.NewOpeningServiceHandler(gateway))
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -73,28 +73,29 @@ func TestKeysOfADistantGatewayFitTheInitialCongestionWindows(t *testing.T) {
 	gateway.status = &tuvalov1.NodeStatus{Identity: member.Identity[:], NetworkId: n.Chain.ID[:]}
 	server.Start()
 	defer server.Close()
-	c, err := New(n.Genesis, Options{TrustGatewayKeys: true})
+	c, err := New(n.Genesis, Options{})
 	require.NoError(t, err)
 	defer c.Close()
 	exchange, err := c.NewExchange(n.ExchangeKey)
 	require.NoError(t, err)
 
 	live := newOpening(exchange, n.GetEntry(2), 2, c.bulkNodes.getMembers(network.RoleGateway), newThrottle(unlimited))
+	c.keyConnections.requested <- struct{}{}
 	wait.Until(t, wait.NewCheck("the connections are established", func() bool { return live.getRotation(live.gateways[0]) != nil }))
-	bids := make([]uint32, keyConnectionCount*maxWindowKeys-1)
+	bids := make([]uint32, keyConnectionCount*maxWindowValues-1)
 	for index := range bids {
 		bids[index] = uint32(index)
 	}
-	keys, err := live.deriver.workers[0].deriveKeys(t.Context(), t.Context(), keyPart{indexes: bids}, 0)
+	values, err := live.deriver.workers[0].computeValues(t.Context(), t.Context(), keyPart{indexes: bids}, 0)
 	require.NoError(t, err)
-	require.Len(t, keys, len(bids)*keypool.KeySize)
+	require.Len(t, values, len(bids)*keypool.ValueSize)
 	for index := range bids {
-		require.Equal(t, uint64(index), binary.BigEndian.Uint64(keys[index*keypool.KeySize:]))
+		require.Equal(t, uint64(index), binary.BigEndian.Uint64(values[index*keypool.ValueSize:]))
 	}
 	gateway.mutex.Lock()
 	defer gateway.mutex.Unlock()
-	require.Len(t, gateway.keyCounts, keyConnectionCount)
-	for _, keyCount := range gateway.keyCounts {
-		require.LessOrEqual(t, keyCount, maxWindowKeys)
+	require.Len(t, gateway.valueCounts, keyConnectionCount)
+	for _, valueCount := range gateway.valueCounts {
+		require.LessOrEqual(t, valueCount, maxWindowValues)
 	}
 }

@@ -19,8 +19,6 @@ var (
 	watchDuplicates = duplicatePolicy{delay: time.Second, maxDuration: 2 * time.Second}
 	// Sealed bids may need minutes on a slow link.
 	fetchDuplicates = duplicatePolicy{delay: time.Second, maxDuration: time.Hour}
-	// A gateway needs seconds for the keys of a large round.
-	keyDuplicates = duplicatePolicy{delay: attemptTimeout, maxDuration: time.Hour}
 )
 
 // callWithDuplicates returns the first outcome of request, which it duplicates while the oldest round waits for it.

@@ -52,7 +52,7 @@ type fetcher struct {
 func newFetcher(o *opening) *fetcher {
 	config := scheduler.Config{MaxRequestCount: maxFetchRequests, RotatingCount: len(o.gateways)}
 	for _, gateway := range o.gateways {
-		profile := o.exchange.getProfile(profileKey{gateway.member.URL, true, o.isLive}, initialFetchSpeed)
+		profile := o.exchange.workers.getRemoteRecord(gateway).fetchProfiles.getProfile(o.isLive)
 		profile.SetMinDelay(o.exchange.client.distances.getDistance(gateway))
 		config.Profiles = append(config.Profiles, profile)
 	}

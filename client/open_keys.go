@@ -4,13 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/scheduler"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
 const (
@@ -20,60 +19,67 @@ const (
 	// A part has at least one batch for each of 8 cores, and its upper limit bounds what a stall costs.
 	minPartKeys = 8 * bid.BatchSize
 	maxPartKeys = 1024
+	// maxDistantPartKeys is small because the requests of split parts interleave at the gateway, so that all would be answered late.
+	maxDistantPartKeys = 256
 	// maxKeyRequests of a round wait at one worker. Five gateways can so hold the largest round.
 	maxKeyRequests = 256
 	// stagingLead before the trigger time, the keys of a round that is still open are requested as if it had closed.
 	stagingLead = 50 * time.Millisecond
 	// keyMinGain is about the jitter between a worker's answers.
 	keyMinGain = 2 * time.Millisecond
-	// lyingWorkerSuspension is how long a worker gets no part after a wrong key, which the client had to recompute.
-	lyingWorkerSuspension = time.Minute
+	// The check's own pairings cost as much as minLocalKeys, and a worker's first answer takes as long as localKeysPerThread.
+	minLocalKeys       = 4 * bid.BatchSize
+	localKeysPerThread = 2 * bid.BatchSize
+	// maxLocalKeys bounds the loss if the client's threads are busy with other rounds.
+	maxLocalKeys = 2 * minPartKeys
 )
 
-// deriver requests the key of each distinct encapsulation in an opening's table.
+// deriver decrypts the key sources of an opening's table. A position is an index into their list.
+//
+// Workers compute the pairing value of each position. The key that follows from a value decrypts its bid at once,
+// but no payload leaves the opening until the verifier has checked all values and the wrong keys have been replaced.
 type deriver struct {
-	opening *opening
-	job     job
-	workers []keyWorker
-	// requestedCount of the table's key sources are in parts.
-	requestedCount int
+	opening  *opening
+	job      job
+	workers  []keyWorker
+	verifier *keypool.Verifier
+	// The verifier has the first addedCount positions, and the first requestedCount are in parts.
+	addedCount, requestedCount int
+	// isLocal is set for a round that is too small to repay the check. It has no parts.
+	isLocal            bool
+	hasStartedPairings bool
 	// answers wait here until the round has all its bids.
-	answers          []keyAnswer
-	decryptions      []*keypool.Job
-	smallDecryptions sync.WaitGroup
+	answers     []keyAnswer
+	decryptions []*keypool.Job
 }
 
-// keyPart names the bids whose keys one request asks for.
+// keyPart is the consecutive positions, from first on, whose values one request asks for.
 type keyPart struct {
+	first int
+	// indexes names their bids, and points holds the concatenated points U.
 	indexes []uint32
-	// held has only these bids.
-	held heldBids
+	points  []byte
 }
 
 // newKeyPart copies, so that the part keeps no outgrown array of the table alive.
-func newKeyPart(all *heldBids, indexes []uint32) keyPart {
-	bids := convert.Map(indexes, func(index uint32) heldBid { return all.bids[index] })
-	return keyPart{slices.Clone(indexes), heldBids{all.ranges, bids}}
-}
-
-func (p keyPart) encodeEncapsulations() []byte {
-	data := make([]byte, 0, len(p.indexes)*keypool.EncapsulationSize)
-	for position := range uint32(len(p.indexes)) {
-		id := p.held.getEncapsulation(position)
-		data = keypool.AppendEncapsulation(data, id.trader, id.point)
+func newKeyPart(table *bidTable, first, count int) keyPart {
+	part := keyPart{first, slices.Clone(table.keySources[first:][:count]), make([]byte, 0, count*keypool.PointSize)}
+	for _, index := range part.indexes {
+		point := table.getBuffer(index).GetPoint()
+		part.points = append(part.points, point[:]...)
 	}
-	return data
+	return part
 }
 
+// keyAnswer holds the concatenated values that worker has sent for the positions from first on.
 type keyAnswer struct {
-	indexes []uint32
-	keys    []byte
-	worker  int
+	first, worker int
+	values        []byte
 }
 
 func newDeriver(o *opening) *deriver {
-	d := &deriver{opening: o, workers: o.listKeyWorkers()}
-	config := scheduler.Config{MaxRequestCount: maxKeyRequests, RotatingCount: len(o.listKeyGateways())}
+	d := &deriver{opening: o, workers: o.listKeyWorkers(), verifier: o.exchange.keyPool.NewVerifier(o.target)}
+	config := scheduler.Config{MaxRequestCount: maxKeyRequests, RotatingCount: len(o.gateways)}
 	for _, worker := range d.workers {
 		config.Profiles = append(config.Profiles, worker.profile)
 	}
@@ -81,8 +87,8 @@ func newDeriver(o *opening) *deriver {
 	return d
 }
 
-func (d *deriver) hasAllKeys() bool {
-	return d.requestedCount == len(d.opening.table.keySources) && d.job.scheduler.HasAllAnswers()
+func (d *deriver) hasAllAnswers() bool {
+	return d.isLocal || (d.hasStartedPairings && d.requestedCount == d.addedCount && d.job.scheduler.HasAllAnswers())
 }
 
 func (d *deriver) handleRoundKey() error {
@@ -93,71 +99,123 @@ func (d *deriver) handleRoundKey() error {
 	return nil
 }
 
-// addParts requests the keys of the fetched bids. In a round that closes ahead of its trigger, a part's size
-// depends on no timing, so that all its clients cut the same parts and the gateways can share their keys.
-func (d *deriver) addParts(ctx context.Context, hasAllBids bool) {
-	o := d.opening
+// getPriority returns the pool's priority for the round's work. The check has the sequence 0, so that it goes before the
+// client's own pairings. OpenRounds yields in order, so the later rounds of a backlog must not take the cores from the oldest.
+func (o *opening) getPriority(sequence uint32) keypool.Priority {
+	isLive := o.isUrgent() && o.throttle.isOldest()
+	return keypool.NewPriority(o.target.Round, isLive, maxPartKeys, o.triggerTime.Add(time.Duration(sequence))).WithSequence(sequence)
+}
+
+// addFetchedBids starts all work on the table's new key sources that is possible by now.
+func (d *deriver) addFetchedBids(ctx context.Context, hasAllBids bool) {
+	if d.isLocal {
+		return
+	}
+	o, count := d.opening, len(d.opening.table.keySources)
 	isDue := hasAllBids || o.roundKey.Get() != nil || time.Until(o.triggerTime) <= stagingLead
+	if !isDue {
+		count -= count % keypool.VerifyBatchSize
+	}
+	if count > d.addedCount {
+		d.verifier.AddEncapsulations(ctx, o.getPriority(0), o.table.encodeEncapsulations(o.table.keySources[d.addedCount:count]))
+		d.addedCount = count
+	}
+	localLimit := min(minLocalKeys+localKeysPerThread*keypool.CountClientThreads(), maxLocalKeys)
+	if hasAllBids && d.requestedCount == 0 && count <= localLimit {
+		d.isLocal = true
+		return
+	}
+	if o.isLive && count > localLimit {
+		wakeup.Signal(o.exchange.client.keyConnections.requested)
+	}
+	d.updateGatewayWorkers()
+	d.addParts(ctx, isDue, hasAllBids)
+	if roundKey := o.roundKey.Get(); roundKey != nil && hasAllBids && !d.hasStartedPairings {
+		d.hasStartedPairings = true
+		d.verifier.StartPairings(ctx, o.getPriority(0), roundKey.Opener)
+	}
+}
+
+// addParts requests the values of the added positions. In a round that closes ahead of its trigger, a part's size
+// depends on no timing, so that all its clients cut the same parts and the gateways can share their values.
+func (d *deriver) addParts(ctx context.Context, isDue, hasAllBids bool) {
+	o := d.opening
 	// Once the key is out, a partial part waits only for bids that are on their way.
 	mayBePartial := hasAllBids || (o.roundKey.Get() != nil && o.fetcher.job.scheduler.HasAllAnswers())
 	unfetchedCount := int(o.fetcher.bidCount) - len(o.table.bids)
 	hasDistantGateway := slices.ContainsFunc(o.gateways, func(gateway *endpoint) bool { return o.getRotation(gateway) != nil })
-	for remaining := o.table.keySources[d.requestedCount:]; len(remaining) > 0; remaining = o.table.keySources[d.requestedCount:] {
-		share := (len(remaining) + unfetchedCount) / (partsPerWorker * len(d.workers))
+	for d.requestedCount < d.addedCount {
+		remainingCount := d.addedCount - d.requestedCount
+		share := (remainingCount + unfetchedCount) / (partsPerWorker * len(d.workers))
 		size := min(max(share/minPartKeys, 1)*minPartKeys, maxPartKeys)
 		if size < maxPartKeys && hasDistantGateway {
-			// The requests of split parts interleave at the gateway, so that all would be answered late.
-			size = min(size, maxWindowKeys)
+			size = min(size, maxDistantPartKeys)
 		}
-		if (size < maxPartKeys && !isDue) || (len(remaining) < size && !mayBePartial) {
+		if (size < maxPartKeys && !isDue) || (remainingCount < size && !mayBePartial) {
 			return
 		}
-		size = min(size, len(remaining))
-		part := newKeyPart(&o.table.heldBids, remaining[:size])
+		size = min(size, remainingCount)
+		part := newKeyPart(o.table, d.requestedCount, size)
 		d.requestedCount += size
 		d.job.addPart(ctx, size, func(partContext context.Context, worker int, sequence uint32) (func(), error) {
-			keys, err := d.workers[worker].deriveKeys(ctx, partContext, part, sequence)
-			if err == nil && len(keys) != size*keypool.KeySize {
-				err = markInvalid(fmt.Errorf("answer has %d bytes, expected %d keys", len(keys), size))
+			values, err := d.workers[worker].computeValues(ctx, partContext, part, sequence)
+			if err == nil {
+				err = d.workers[worker].record.checkAnswer(values, size)
 			}
-			return func() { d.answers = append(d.answers, keyAnswer{part.indexes, keys, worker}) }, err
+			return func() { d.answers = append(d.answers, keyAnswer{part.first, worker, values}) }, err
 		})
 	}
 }
 
-// startDecryptions gives the full parts of a large round to the pool, ahead of its pairings. With a goroutine each, they
-// would keep the next answers from being read, and their workers would look slow. The smaller parts end a round, so they
-// must not wait behind the program's own work, as the pool's threads do.
+// handleError never ends the opening, because the client itself can compute every value.
+func (d *deriver) handleError(worker int, err error) error {
+	d.opening.exchange.handleWorkerError(d.workers[worker].record, err, worker >= len(d.opening.gateways))
+	return nil
+}
+
+// startDecryptions gives the accepted answers to the pool, ahead of its pairings. With a goroutine
+// each, they would keep the next answers from being read, and their workers would look slow.
 func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
+	o := d.opening
 	for _, answer := range d.answers {
-		decrypt := func() { bids.decryptKeySources(answer.indexes, answer.keys, answer.worker) }
-		if len(answer.indexes) < maxPartKeys {
-			d.smallDecryptions.Go(decrypt)
-			continue
-		}
-		priority := keypool.NewPriority(d.opening.target.Round, true, len(answer.indexes), time.Time{})
-		d.decryptions = append(d.decryptions, d.opening.exchange.keyPool.StartJob(ctx, priority, 1, func(int) { decrypt() }))
+		batches := slices.Collect(slices.Chunk(answer.values, keypool.VerifyBatchSize*keypool.ValueSize))
+		d.workers[answer.worker].record.valueCount.Add(uint64(len(answer.values) / keypool.ValueSize))
+		d.decryptions = append(d.decryptions, o.exchange.keyPool.StartJob(ctx, o.getPriority(0), len(batches), func(batch int) {
+			first := answer.first + batch*keypool.VerifyBatchSize
+			// After an error some positions have no value, so Verify fails.
+			if keys, err := d.verifier.DeriveKeys(first, batches[batch], answer.worker); err == nil {
+				bids.decryptKeySources(o.table.keySources[first:], keys)
+			}
+		}))
 	}
 	d.answers = nil
 }
 
-func (d *deriver) handleError(worker int, err error) error {
-	o, name := d.opening, d.workers[worker].name
-	if worker < len(o.listKeyGateways()) {
-		return o.fetcher.handleError(worker, err)
+// finishKeySources gives every key source its final outcome. It runs once, on a goroutine of its own, after hasAllAnswers.
+func (d *deriver) finishKeySources(ctx context.Context, bids *decryptedBids) error {
+	o, keySources := d.opening, d.opening.table.keySources
+	if d.isLocal {
+		keys, err := d.verifier.DeriveFinalKeys(ctx, o.getPriority(0), 0, len(keySources), o.roundKey.WaitOpener)
+		bids.decryptKeySources(keySources, keys)
+		return err
 	}
-	o.exchange.logWarning("an opener has failed, and other workers take its share", name, "opener", name, "error", err)
+	for _, decryption := range d.decryptions {
+		if err := decryption.Wait(); err != nil {
+			return err
+		}
+	}
+	corrections, err := d.verifier.Verify(ctx, o.getPriority(0))
+	if err != nil {
+		return fmt.Errorf("verify the pairing values: %w", err)
+	}
+	wrongCounts := make([]int, len(d.workers))
+	var decrypter bid.Decrypter
+	for _, correction := range corrections {
+		bids.replaceKey(keySources[correction.Position], correction.Key, &decrypter)
+		wrongCounts[correction.Worker]++
+	}
+	for worker, count := range wrongCounts {
+		o.exchange.handleWrongValues(d.workers[worker].record, o.target.Round, count)
+	}
 	return nil
-}
-
-// listUndecidedBids returns those of failedIndexes whose key is not final.
-func (d *deriver) listUndecidedBids(bids *decryptedBids, failedIndexes []uint32) []uint32 {
-	return slices.DeleteFunc(failedIndexes, func(index uint32) bool { return d.workers[bids.getWorker(index)].isFinal })
-}
-
-func (d *deriver) suspendWorker(index int) {
-	worker := d.workers[index]
-	worker.profile.Suspend(time.Now().Add(lyingWorkerSuspension))
-	d.opening.exchange.logWarning("a worker has returned a wrong bid key and is suspended", worker.name,
-		"worker", worker.name, "round", d.opening.target.Round)
 }

@@ -43,9 +43,9 @@ func newConflictError(format string, values ...any) error {
 //
 //  1. Every gateway reports the round's size, bid set, key, anchor and release (open_watch.go, open_verify.go).
 //  2. The sealed bids are fetched in parts as they are reported (open_fetch.go).
-//  3. Their keys are requested in parts, which wait at the workers for the round key. By default
-//     the only worker is the client itself (open_keys.go, open_workers.go).
-//  4. Each key decrypts its bids, and the client itself decides on those that fail (open_decrypt.go).
+//  3. Their pairing values are requested in parts, which wait for the round key
+//     at the gateways, the openers and the client itself (open_workers.go).
+//  4. The key of each value decrypts its bid, and one check then verifies all values (open_keys.go, open_decrypt.go).
 //
 // One goroutine owns the state. The others perform I/O or computation, and send it events.
 type opening struct {
@@ -93,7 +93,7 @@ func newOpening(e *Exchange, entry *network.ScheduleEntry, round network.Round, 
 	o.isLive = time.Since(o.triggerTime) < time.Second
 	throttle.isLive.Store(o.isLive)
 	if o.isLive {
-		wakeup.Signal(e.client.keyConnections.requested)
+		e.client.distances.requestMeasurement()
 	}
 	o.fetcher, o.deriver = newFetcher(o), newDeriver(o)
 	return o
@@ -121,7 +121,6 @@ func (o *opening) sendEvent(ctx context.Context, handle func() error) {
 func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyRound)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer o.tasks.Wait()
-	defer o.deriver.smallDecryptions.Wait()
 	defer cancel()
 	defer o.deriver.job.scheduler.LeaveSharedQueues()
 	o.lastError = timedError{lastError, time.Now()}
@@ -183,7 +182,7 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 	o.fetcher.addParts(ctx, allowed.byteCount)
 	hasAllBids := o.bidSet != nil && o.bidSet.BidCount == uint64(len(o.table.bids))
 	if allowed.mayDeriveKeys {
-		o.deriver.addParts(ctx, hasAllBids)
+		o.deriver.addFetchedBids(ctx, hasAllBids)
 	}
 	// An urgent round's requests go ahead of the workers' queues, and those without a round key are in none.
 	if !o.isUrgent() && o.roundKey.Get() != nil {
@@ -213,7 +212,7 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 	if o.bids != nil {
 		o.deriver.startDecryptions(ctx, o.bids)
 	}
-	if o.isChecked && o.deriver.hasAllKeys() && o.roundKey.Get() != nil && !o.isDecrypting {
+	if o.isChecked && o.deriver.hasAllAnswers() && o.roundKey.Get() != nil && !o.isDecrypting {
 		o.isDecrypting = true
 		o.deriver.job.scheduler.Finish()
 		o.tasks.Go(func() { o.finishDecryption(ctx) })
@@ -241,23 +240,11 @@ func (o *opening) checkBids(ctx context.Context) {
 }
 
 func (o *opening) finishDecryption(ctx context.Context) {
-	for _, decryption := range o.deriver.decryptions {
-		if decryption.Wait() != nil {
-			return
-		}
+	err := o.deriver.finishKeySources(ctx, o.bids)
+	if err == nil && len(o.table.keySources) < len(o.table.bids) {
+		o.bids.decryptRemainingBids()
 	}
-	o.deriver.smallDecryptions.Wait()
-	failed := o.deriver.listUndecidedBids(o.bids, o.bids.decryptRemainingBids())
-	// A trader can cause many second checks, so they do not go before the next round's keys.
-	priority := keypool.NewPriority(o.target.Round, false, len(failed), time.Now())
-	lyingWorkers, err := o.bids.decideFailedBids(ctx, o.exchange.keyPool, priority, o.roundKey.Get().Opener, failed)
-	o.sendEvent(ctx, func() error {
-		for worker := range lyingWorkers {
-			o.deriver.suspendWorker(worker)
-		}
-		o.isDecrypted = true
-		return err
-	})
+	o.sendEvent(ctx, func() error { o.isDecrypted = err == nil; return err })
 }
 
 func (o *opening) createResult() *EarlyRound {

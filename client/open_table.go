@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -35,6 +36,15 @@ type encapsulation struct {
 func (h *heldBids) getEncapsulation(index uint32) encapsulation {
 	buffer := h.getBuffer(index)
 	return encapsulation{buffer.GetTrader(), buffer.GetPoint()}
+}
+
+func (h *heldBids) encodeEncapsulations(indexes []uint32) []byte {
+	data := make([]byte, 0, len(indexes)*keypool.EncapsulationSize)
+	for _, index := range indexes {
+		id := h.getEncapsulation(index)
+		data = keypool.AppendEncapsulation(data, id.trader, id.point)
+	}
+	return data
 }
 
 // bidTable collects a round's bids while they are fetched, in commit order.

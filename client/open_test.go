@@ -29,11 +29,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/opener"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // replaceBids makes round 2 hold count bids of payload, with one encapsulation for each
-// groupSize of them. The gateways' keys are those of target, whether or not it is the true one.
+// groupSize of them.
 func (m *mockNetwork) replaceBids(t *testing.T, target bid.Target, count, groupSize int, payload []byte) {
 	sealer, err := bid.NewSealer(target)
 	require.NoError(t, err)
@@ -47,12 +48,11 @@ func (m *mockNetwork) replaceBids(t *testing.T, target bid.Target, count, groupS
 			require.NoError(t, err)
 		}
 	}
-	keys, err := bidOpener.DeriveFinalKeys(bids)
-	require.NoError(t, err)
+	values := computeValues(bidOpener, convert.Map(slices.Collect(slices.Chunk(bids, groupSize)), func(group []*bid.Sealed) *bid.Sealed { return group[0] }))
 	m.bids = nil
 	for index, sealed := range bids {
 		opened := client.OpenedBid{Trader: sealed.Trader, ID: sealed.ID, Hash: sealed.ComputeHash(), Payload: payload}
-		m.bids = append(m.bids, mockBid{check(bid.Parse(sealed.Bytes())), keys[index], opened})
+		m.bids = append(m.bids, mockBid{check(bid.Parse(sealed.Bytes())), values[index/groupSize], opened})
 	}
 }
 
@@ -68,9 +68,18 @@ func (l logLines) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// connectExchange trusts the gateways' keys, as the mock's own client does.
+// takeMatches consumes the lines so far, and returns those that contain text.
+func (l logLines) takeMatches(text string) (matches []string) {
+	for len(l) > 0 {
+		if line := <-l; strings.Contains(line, text) {
+			matches = append(matches, line)
+		}
+	}
+	return matches
+}
+
 func (m *mockNetwork) connectExchange(t *testing.T, openers ...client.Opener) (*client.Exchange, logLines) {
-	return m.connectExchangeWith(t, client.Options{Openers: openers, TrustGatewayKeys: true})
+	return m.connectExchangeWith(t, client.Options{Openers: openers})
 }
 
 func (m *mockNetwork) connectExchangeWith(t *testing.T, options client.Options) (*client.Exchange, logLines) {
@@ -96,15 +105,16 @@ func (m *mockNetwork) startOpener(t *testing.T, key ed25519.PrivateKey) client.O
 
 func TestAnOpenerIsUsedOnlyIfItHasTheListedIdentity(t *testing.T) {
 	t.Parallel()
-	// No gateway ever returns a key.
-	m := startMockNetwork(t, withholdAnswer[*tuvalov1.GetBidKeysResponse], 1000)
-	m.replaceBids(t, m.getTarget(), 260, 2, []byte("1250"))
+	m := startMockNetwork(t, nil, 0)
+	m.replaceBids(t, m.getTarget(), 2*sharedBidCount, 2, []byte("1250"))
 	listed := m.startOpener(t, m.DeriveKey("opener"))
 	m.exchange, _ = m.connectExchange(t, listed)
+	m.exchange.SuspendWorkersExcept(listed.URL)
 	require.NoError(t, checkOpen(devnettest.NewContext(t), m))
 
 	listed.URL = m.startOpener(t, m.DeriveKey("another opener")).URL
 	exchange, lines := m.connectExchange(t, listed)
+	exchange.SuspendWorkersExcept(listed.URL)
 	ctx, cancel := context.WithCancel(devnettest.NewContext(t))
 	var call errgroup.Group
 	call.Go(func() error { _, err := exchange.OpenRound(ctx, 2); return err })
@@ -114,34 +124,18 @@ func TestAnOpenerIsUsedOnlyIfItHasTheListedIdentity(t *testing.T) {
 	require.NotContains(t, call.Wait().Error(), listed.URL, "other workers replace an opener, so it is not the cause")
 }
 
-func TestAWorkerWithWrongKeysChangesNothingAndIsReported(t *testing.T) {
+func TestRecomputingRestoresAnOutcome(t *testing.T) {
 	t.Parallel()
-	m := startMockNetwork(t, editAnswer(func(_ *mockNetwork, answer *tuvalov1.GetBidKeysResponse) { clear(answer.Keys) }), 1000)
-	m.replaceBids(t, m.getTarget(), 400, 2, []byte("1250"))
-	var lines logLines
-	m.exchange, lines = m.connectExchange(t)
-	// In the end every gateway is suspended, and the client works alone.
-	for range len(m.Gateways) + 1 {
-		require.NoError(t, checkOpen(devnettest.NewContext(t), m))
-	}
-	require.Contains(t, <-lines, "wrong bid key")
-}
-
-func TestRecomputingExposesAWronglySealedBidThatAWorkerOpened(t *testing.T) {
-	t.Parallel()
-	m := startMockNetwork(t, nil, 0)
-	honest, target := m.bids, m.getTarget()
-	target.EpochHash = network.Hash{}
-	m.replaceBids(t, target, 1, 1, []byte("9999"))
-	m.bids = append(m.bids, honest...)
-	opened, err := m.exchange.OpenRound(devnettest.NewContext(t), 2)
+	m, ctx := startMockNetwork(t, nil, 0), devnettest.NewContext(t)
+	opened, err := m.exchange.OpenRound(ctx, 2)
 	require.NoError(t, err)
-	require.Equal(t, m.getMockBids(), opened.Bids)
+	cancelled, cancel := context.WithCancel(ctx)
+	cancel()
+	_, err = opened.RecomputeRound(cancelled)
+	require.ErrorIs(t, err, context.Canceled)
 
-	changed, err := opened.RecomputeBids(0, 1, mockBidCount)
-	require.NoError(t, err)
-	require.Equal(t, []int{0}, changed)
-	m.bids[0].opened.Invalid, m.bids[0].opened.Payload = true, nil
+	opened.Bids[1].Invalid, opened.Bids[mockBidCount-1].Invalid = true, false
+	require.Equal(t, []int{1, mockBidCount - 1}, check(opened.RecomputeRound(ctx)))
 	require.Equal(t, m.getMockBids(), opened.Bids)
 	for index, mock := range m.bids {
 		sealed, err := opened.GetSealedBid(index)
@@ -150,7 +144,7 @@ func TestRecomputingExposesAWronglySealedBidThatAWorkerOpened(t *testing.T) {
 	}
 
 	_, err = opened.RecomputeBids(len(m.bids))
-	require.ErrorContains(t, err, "has 13 bids")
+	require.ErrorContains(t, err, "has 12 bids")
 	slices.Reverse(opened.Bids)
 	_, err = opened.RecomputeBids(1)
 	require.ErrorContains(t, err, "moved or modified")

@@ -68,6 +68,7 @@ func (o *opening) readWatch(ctx context.Context, gateway, connection *endpoint) 
 		if message.GetBidCount() > maxRoundBids || message.GetByteCount() > message.GetBidCount()*uint64(bid.MaxSealedSize) {
 			return markInvalid(fmt.Errorf("no round has %d bids of %d bytes", message.GetBidCount(), message.GetByteCount()))
 		}
+		o.exchange.workers.getRemoteRecord(gateway).servesValues.Store(message.GetServesPairingValues())
 		if message.GetBidSet() != nil {
 			if set, err = o.verifyBidSet(ctx, gateway, message.GetBidSet()); err != nil {
 				return err

@@ -86,7 +86,7 @@ func (c *Client) connectOpeners(holder Credential) (endpoints []*endpoint, err e
 			Proxy: func(*http.Request) (*url.URL, error) { return nil, nil },
 		})
 		context.AfterFunc(c.lifetime, pool.httpClient.CloseIdleConnections)
-		endpoints = append(endpoints, pool.getEndpoint(network.Member{Name: opener.URL, URL: opener.URL}))
+		endpoints = append(endpoints, pool.getEndpoint(network.Member{Name: opener.URL, URL: opener.URL, Identity: opener.Identity}))
 	}
 	return endpoints, nil
 }

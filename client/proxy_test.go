@@ -76,7 +76,7 @@ func TestOneGatewaysErrorCausesAFailover(t *testing.T) {
 			require.NoError(t, err)
 			m.interceptRequests("GetInclusion", answer)
 			require.NoError(t, m.checkInclusion(ctx))
-			for _, method := range []string{"WatchOpening", "GetSealedBids", "GetBidKeys"} {
+			for _, method := range []string{"WatchOpening", "GetSealedBids"} {
 				m.interceptRequests(method, answer)
 				require.NoError(t, checkOpen(ctx, m), method)
 			}

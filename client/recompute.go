@@ -13,11 +13,7 @@ import (
 
 // RecomputeRound opens every bid again, from the round key alone, and corrects Bids. It returns the indexes
 // of those that have changed, in ascending order. It costs up to one pairing per bid, on all local cores.
-// It can change something only with Options.Openers or Options.TrustGatewayKeys.
-//
-// No gateway or opener can change or invalidate a correctly sealed bid. But a trader can craft a bid that
-// decrypts under two keys, and a colluding gateway or opener can choose between them once it has seen the round
-// key. The choice can make that bid win or lose, so no subset of the bids is enough to confirm a result.
+// The bids of an opened round are already verified, so this is only a second opinion that shares no worker's result.
 //
 // After an error, Bids may be corrected only in part.
 func (r *OpenedRound) RecomputeRound(ctx context.Context) (changedIndexes []int, err error) {
@@ -44,8 +40,7 @@ func (r *OpenedRound) RecomputeRound(ctx context.Context) (changedIndexes []int,
 	return slices.Concat(changedByBatch...), nil
 }
 
-// RecomputeBids is RecomputeRound for the Bids at indexes, on the calling goroutine. It confirms those bids, but
-// not that they are the winners: another bid may have been made to lose.
+// RecomputeBids is RecomputeRound for the Bids at indexes, on the calling goroutine.
 func (r *OpenedRound) RecomputeBids(indexes ...int) (changedIndexes []int, err error) {
 	sealed := make([]*bid.Sealed, len(indexes))
 	for position, index := range indexes {

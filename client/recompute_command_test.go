@@ -12,16 +12,18 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // This test of the CLI is here because it needs gateways that collude with a trader.
-func TestRecomputeFlagExposesAWronglySealedBid(t *testing.T) {
+func TestNoFlagLetsAGatewayOpenAWronglySealedBid(t *testing.T) {
 	t.Parallel()
 	m := startMockNetwork(t, nil, 0)
-	target := m.getTarget()
-	target.EpochHash = network.Hash{}
-	m.replaceBids(t, target, 1, 1, []byte("9999"))
+	m.replaceBids(t, m.getTarget(), sharedBidCount, 1, nil)
+	wrongValue := m.bids[0].value
+	m.bids = m.bids[1:]
+	for index, mock := range m.bids {
+		m.bids[index] = m.sealUnderValue(mock.sealed.Point, wrongValue)
+	}
 	networkPath, keyPath := filepath.Join(t.TempDir(), "network.json"), filepath.Join(t.TempDir(), "exchange.key")
 	require.NoError(t, os.WriteFile(networkPath, check(json.Marshal(m.Genesis)), 0o600))
 	require.NoError(t, keyfile.CreatePEM(keyPath, "PRIVATE KEY", check(x509.MarshalPKCS8PrivateKey(m.ExchangeKey))))
@@ -31,11 +33,10 @@ func TestRecomputeFlagExposesAWronglySealedBid(t *testing.T) {
 		require.NoError(t, err, string(output))
 		return string(output)
 	}
-	for _, line := range []string{"round open 2", "round stream --from 2 --count 1", "round stream --from 2 --count 1 --early"} {
-		require.Contains(t, runCommand(line), `"status":"invalid","payload":""`)
-		require.Contains(t, runCommand(line+" --trust-gateway-keys"), `"status":"ok"`)
-		output := runCommand(line + " --trust-gateway-keys --recompute")
-		require.Contains(t, output, `"status":"invalid","payload":""`)
-		require.Contains(t, output, "had opened bid "+m.bids[0].opened.ID.String())
+	for _, line := range []string{
+		"round open 2", "round open 2 --trust-gateway-keys --recompute",
+		"round stream --from 2 --count 1 --trust-gateway-keys", "round stream --from 2 --count 1 --early --recompute",
+	} {
+		require.Equal(t, len(m.bids), strings.Count(runCommand(line), `"status":"invalid","payload":""`), line)
 	}
 }

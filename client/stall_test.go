@@ -25,13 +25,11 @@ import (
 // The watches of a released round end with its summary, so only the later calls meet the end of the credential.
 func TestCredentialThatEndsAfterTheWatchesEndsTheOpening(t *testing.T) {
 	t.Parallel()
-	for _, method := range []string{"GetSealedBids", "GetBidKeys"} {
-		m, refuse := startMockNetwork(t, nil, 0), answerCode(connect.CodeUnauthenticated)
-		m.interceptRequests(method, refuse, refuse, refuse)
-		_, err := m.exchange.OpenRound(devnettest.NewContext(t), 2)
-		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), err)
-		require.NotErrorIs(t, err, context.DeadlineExceeded)
-	}
+	m, refuse := startMockNetwork(t, nil, 0), answerCode(connect.CodeUnauthenticated)
+	m.interceptRequests("GetSealedBids", refuse, refuse, refuse)
+	_, err := m.exchange.OpenRound(devnettest.NewContext(t), 2)
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), err)
+	require.NotErrorIs(t, err, context.DeadlineExceeded)
 }
 
 // A proxy answers pings itself, so nothing shows that its connection to a gateway is dead.

@@ -117,7 +117,6 @@ func TestWrongAnswersAreNotReturned(t *testing.T) {
 		status     = *tuvalov1.WatchOpeningResponse
 		summary    = *tuvalov1.RoundSummary
 		sealedBids = *tuvalov1.GetSealedBidsResponse
-		bidKeys    = *tuvalov1.GetBidKeysResponse
 		proofs     = *tuvalov1.GetProofsResponse
 	)
 	swapBids := func(a sealedBids) {
@@ -165,11 +164,6 @@ func TestWrongAnswersAreNotReturned(t *testing.T) {
 		"size out of range":       {checkOpen, editAnswer(func(_ *mockNetwork, a sealedBids) { a.Sizes[0] = math.MaxUint32 })},
 		"missing size":            {checkOpen, editAnswer(func(_ *mockNetwork, a sealedBids) { a.Sizes = a.Sizes[1:] })},
 		"withheld sealed bids":    {checkOpen, withholdAnswer[sealedBids]},
-		"wrong bid key":           {checkOpen, editAnswer(func(_ *mockNetwork, a bidKeys) { a.Keys[0] ^= 1 })},
-		"missing bid key":         {checkOpen, editAnswer(func(_ *mockNetwork, a bidKeys) { a.Keys = a.Keys[32:] })},
-		"surplus bid key":         {checkOpen, editAnswer(func(_ *mockNetwork, a bidKeys) { a.Keys = append(a.Keys, a.Keys...) })},
-		"truncated bid key":       {checkOpen, editAnswer(func(_ *mockNetwork, a bidKeys) { a.Keys = a.Keys[1:] })},
-		"withheld bid keys":       {checkOpen, withholdAnswer[bidKeys]},
 		"count too low":           {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.BidCount-- })},
 		"count too high":          {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.BidCount++ })},
 		"extreme count":           {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.BidCount = math.MaxUint64 })},

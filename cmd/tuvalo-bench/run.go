@@ -41,7 +41,6 @@ func newRunCommand() *cobra.Command {
 	set.IntVar(&flags.options.GeneratorCount, "generators", 0, `leave the bids to this many "generate" processes; needs --network`)
 	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:7500", "the address to which the generators connect")
 	set.StringVar(&flags.openersFile, "openers", "", "JSON file that lists the openers for --network")
-	set.BoolVar(&flags.options.TrustGatewayKeys, "trust-gateway-keys", false, "also use the gateways' cores to open rounds")
 	set.DurationVar(&flags.options.ClockTolerance, "clock-tolerance", 0, "largest difference between this machine's clock and the registry's")
 	set.DurationVar(&flags.options.BidRetention, "bid-retention", 0, "the gateways' bid_retention for --network, if it is shorter than the run")
 	set.StringVar(&flags.options.OutageFile, "outages", "", "TOML file with the outages of --network, read after the run")

@@ -209,14 +209,14 @@ func attachOpening(command *cobra.Command, flags sessionFlags, use func(*session
 
 // addRecomputeFlag adds --recompute. The result corrects one round, if the flag is set.
 func addRecomputeFlag(command *cobra.Command) func(*session, *client.OpenedRound) error {
-	isSet := command.Flags().Bool("recompute", false, "with --openers or --trust-gateway-keys, open every bid again on this machine")
+	isSet := command.Flags().Bool("recompute", false, "after the workers' results have been verified, also open every bid again on this machine")
 	return func(s *session, opened *client.OpenedRound) error {
-		if !*isSet || !s.hasRemoteWorkers {
+		if !*isSet {
 			return nil
 		}
 		changedIndexes, err := opened.RecomputeRound(s.ctx)
 		for _, index := range changedIndexes {
-			printNote(command, "round %d: a gateway or opener had opened bid %s of trader %s wrongly; it is printed as recomputed",
+			printNote(command, "round %d: bid %s of trader %s had been opened wrongly; it is printed as recomputed",
 				opened.Release.Round, opened.Bids[index].ID, opened.Bids[index].Trader)
 		}
 		return err

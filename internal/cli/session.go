@@ -52,8 +52,6 @@ type session struct {
 	// credential replaces key in the exchange's commands.
 	credential client.Credential
 	timeout    time.Duration
-	// hasRemoteWorkers is set if openers or gateways supply bid keys.
-	hasRemoteWorkers bool
 }
 
 // sessionFlags selects the common flags of a command.
@@ -135,9 +133,8 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 		command.Flags().StringVar(&options.ReleaseURL, "node", "", "read releases only from the keyper or gateway at `URL`")
 	}
 	if flags.readsBids && flags.key == exchangeKey {
-		command.Flags().StringVar(&openersPath, "openers", "", "also use, and trust, the openers that this JSON `FILE` lists")
-		command.Flags().BoolVar(&options.TrustGatewayKeys, "trust-gateway-keys", false,
-			"also use the gateways' cores; one that colludes with a trader can then choose between two payloads of its bid")
+		command.Flags().StringVar(&openersPath, "openers", "", "also use the openers that this JSON `FILE` lists")
+		command.Flags().Bool("trust-gateway-keys", false, "deprecated and without effect: the gateways always help, and their results are verified")
 	}
 	if flags.readsBids {
 		command.Flags().BoolVar(&options.AcceptIncomplete, "accept-incomplete", false,
@@ -188,7 +185,6 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 				return err
 			}
 		}
-		s.hasRemoteWorkers = len(options.Openers) > 0 || options.TrustGatewayKeys
 		if flags.readsBids && flags.key == exchangeKey {
 			client.ReserveCores()
 		}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ type Profile struct {
 	// weight is the working time that speed is the mean of.
 	weight       time.Duration
 	failureCount int
+	// maxSpeed is what the worker's link carries.
+	maxSpeed float64
 	// queuedSize is the total size of the unanswered requests of the jobs that share the worker's queue.
 	queuedSize int
 }
@@ -52,14 +55,14 @@ func (e estimate) getWorkTime(size int) time.Duration {
 
 // NewProfile returns the profile of a worker that is presumed near, and to finish speed units per second.
 func NewProfile(speed float64) *Profile {
-	return &Profile{initialSpeed: speed, estimate: estimate{speed: speed}, weight: initialWeight}
+	return &Profile{initialSpeed: speed, estimate: estimate{speed: speed}, weight: initialWeight, maxSpeed: math.Inf(1)}
 }
 
-// Suspend keeps new parts from the worker until retryAt.
+// Suspend keeps new parts from the worker until retryAt, at least.
 func (p *Profile) Suspend(retryAt time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.retryAt = retryAt
+	p.retryAt = getLater(p.retryAt, retryAt)
 }
 
 // SetMinDelay bounds the estimated delay from below. Without it, a distant worker
@@ -70,13 +73,22 @@ func (p *Profile) SetMinDelay(minDelay time.Duration) {
 	p.minDelay, p.delay = minDelay, max(p.delay, minDelay)
 }
 
-// IsAvailable reports whether the worker can get a part at now.
-func (p *Profile) IsAvailable(now time.Time) bool { return !now.Before(p.getEstimate().retryAt) }
+// SetMaxSpeed bounds the estimated speed from above, for a worker whose answers may be limited by their size.
+func (p *Profile) SetMaxSpeed(maxSpeed float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.maxSpeed = maxSpeed
+}
+
+// GetSpeed returns the estimated speed.
+func (p *Profile) GetSpeed() float64 { return p.getEstimate().speed }
 
 func (p *Profile) getEstimate() estimate {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.estimate
+	bounded := p.estimate
+	bounded.speed = min(p.speed, p.maxSpeed)
+	return bounded
 }
 
 // addQueuedSize returns the new total.

@@ -1,6 +1,6 @@
 // Package scheduler assigns the parts of a job to workers of different speed and distance,
 // any of which may slow down, stall or fail. The SDK runs two jobs per round: fetching the
-// sealed bids from the gateways, and deriving their keys.
+// sealed bids from the gateways, and computing their pairing values.
 //
 // A part goes to the worker that is predicted to answer it first. That rule
 // places new parts, and it moves the part that would be answered last to a worker that is
@@ -83,6 +83,9 @@ func (s *Scheduler) Start(now time.Time) {
 		s.startedAt = now
 	}
 }
+
+// SetEnabled decides whether worker may get further parts of this job. All workers start enabled.
+func (s *Scheduler) SetEnabled(worker int, isEnabled bool) { s.workers[worker].isDisabled = !isEnabled }
 
 // SetSlack declares that answers may come later by slack at no cost, which lets the rotation include slower workers.
 func (s *Scheduler) SetSlack(slack time.Duration) { s.slack = slack }
@@ -307,7 +310,7 @@ func (s *Scheduler) preferRotation(now time.Time, best Assignment) Assignment {
 
 func (s *Scheduler) isAllowed(now time.Time, a Assignment) bool {
 	w := &s.workers[a.Worker]
-	return !now.Before(w.retryAt) && len(w.requests) < s.config.MaxRequestCount &&
+	return !w.isDisabled && !now.Before(w.retryAt) && len(w.requests) < s.config.MaxRequestCount &&
 		!slices.Contains(s.parts[a.Part].holders, a.Worker)
 }
 

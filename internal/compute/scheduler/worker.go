@@ -27,6 +27,7 @@ type worker struct {
 	ownedSize    int
 	lastAnswerAt time.Time
 	isUsed       bool
+	isDisabled   bool
 	// sharedSize is this job's contribution to the profile's shared queue, and otherJobsSize the remainder.
 	sharedSize, otherJobsSize int
 }

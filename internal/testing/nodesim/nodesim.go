@@ -73,7 +73,7 @@ func Run(options Options) (violationCount int, err error) {
 	s.chain = network.NewChain(s.cluster.genesis)
 	s.cluster.machines.start()
 	report, err := scenario.Run(context.Background(), &s.plan.scenario, scenario.Options{
-		Genesis: s.cluster.genesis, ExchangeKey: s.cluster.exchangeKey, Openers: s.cluster.listOpeners(), TrustGatewayKeys: s.plan.trustsGatewayKeys,
+		Genesis: s.cluster.genesis, ExchangeKey: s.cluster.exchangeKey, Openers: s.cluster.listOpeners(),
 		BidRetention: s.plan.bidRetention,
 		Simulation: &scenario.Simulation{
 			Dial: s.cluster.clientHost.DialContext, MayRecover: s.plan.mayRecover(), RunFaults: s.runSteps, CompleteHistory: s.completeHistory,

@@ -26,8 +26,7 @@ const namedMarket = "second"
 
 // plan is what a seed fixes before the run. A step selects its targets when it starts, so that it can find a leader.
 type plan struct {
-	scenario          scenario.Scenario
-	trustsGatewayKeys bool
+	scenario scenario.Scenario
 	// ignoresUnreachable is set if the operator recovers a lost majority without waiting for the nodes that are down.
 	ignoresUnreachable bool
 	// bidRetention is 0 for the default.
@@ -69,12 +68,12 @@ func drawPlan(seed uint64) *plan {
 				LeadTime: node.Duration{Duration: drawElement(random, 0, 300*time.Millisecond)},
 			},
 		},
-		trustsGatewayKeys:  random.IntN(2) == 0,
-		ignoresUnreachable: random.IntN(3) == 0,
-		bidRetention:       drawElement(random, 0, 0, 0, 40*time.Second),
-		latency:            drawDuration(random, 100*time.Microsecond, 30*time.Millisecond),
-		syncDelay:          drawDuration(random, 200*time.Microsecond, 8*time.Millisecond),
 	}
+	random.IntN(2) // Without this draw, every recorded seed would have another plan.
+	p.ignoresUnreachable = random.IntN(3) == 0
+	p.bidRetention = drawElement(random, 0, 0, 0, 40*time.Second)
+	p.latency = drawDuration(random, 100*time.Microsecond, 30*time.Millisecond)
+	p.syncDelay = drawDuration(random, 200*time.Microsecond, 8*time.Millisecond)
 	for _, market := range append([]string{network.DefaultMarketName}, p.scenario.Network.Markets...) {
 		p.scenario.Loads = append(p.scenario.Loads, drawLoads(random, market)...)
 	}

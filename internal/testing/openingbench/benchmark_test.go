@@ -30,10 +30,14 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-const gatewayCount = 5
+const (
+	gatewayCount = 5
+	// maxSealingTime is for one bid on one core.
+	maxSealingTime    = 80 * time.Microsecond
+	maxRoundSetupTime = 20 * time.Millisecond
+)
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
@@ -93,12 +97,14 @@ func BenchmarkReplay(b *testing.B) {
 // startNetwork returns the gateways, and the flags with which the CLI uses the network.
 func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags []string) {
 	m := &mockNetwork{workload: load, rounds: map[uint64]*mockRound{}, link: rate.NewLimiter(100e6, 256<<10)}
-	epoch := networktest.New(b, networktest.Options{}).GetEntry(1).Epoch.Record.Epoch
-	for round := range uint64(load.roundCount) {
-		m.rounds[round+1] = newMockRound(b, network.Round(round+1), epoch, load.bidCount)
+	points := listMultiples(load.bidCount)
+	m.bidIndexes = make(map[network.G1]uint64, len(points))
+	for index := range points {
+		m.bidIndexes[points[index].Bytes()] = uint64(index)
 	}
-	runtime.GC()
-	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // A genesis time is a whole second.
+	// The bid keys depend on the genesis time, which is a whole second, so it has to allow for the sealing.
+	sealingDuration := time.Duration(load.roundCount) * (maxRoundSetupTime + time.Duration(load.bidCount/runtime.GOMAXPROCS(0))*maxSealingTime)
+	startTime := time.Now().Add(sealingDuration + 2*time.Second).Truncate(time.Second)
 	servers := make([]*httptest.Server, gatewayCount+load.openerCount)
 	for index := range servers {
 		servers[index] = httptest.NewUnstartedServer(nil)
@@ -106,7 +112,7 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 	}
 	m.Network = networktest.New(b, networktest.Options{
 		Gateways: gatewayCount, Period: cmp.Or(load.period, 500*time.Millisecond), EpochRounds: 1000,
-		GenesisTime: time.Now().Add(load.biddingDuration + 2*time.Second - load.startDelay).Truncate(time.Second),
+		GenesisTime: startTime.Add(load.biddingDuration + 2*time.Second - load.startDelay).Truncate(time.Second),
 		EditGenesis: func(genesis *network.Genesis) {
 			for _, role := range network.Roles {
 				for index := range genesis.Roster.GetMembers(role) {
@@ -120,10 +126,12 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 			}
 		},
 	})
-	for _, round := range m.rounds {
-		votes := networktest.SignVotes(m.Registries, len(m.Registries), round.set.ComputeAnchorDigest(m.Chain.ID))
-		round.release, round.anchor = m.ComputeRelease(round.set.Round), convert.EncodeAnchor(&proof.Anchor{BidSet: round.set, Signatures: votes})
+	for round := range uint64(load.roundCount) {
+		m.rounds[round+1] = m.sealRound(b, network.Round(round+1), points)
 	}
+	runtime.GC()
+	require.Positive(b, time.Until(startTime), "sealing took longer than %s", sealingDuration)
+	time.Sleep(time.Until(startTime))
 	for index, node := range m.Gateways {
 		gateways = append(gateways, m.startGateway(servers[index], node, index < load.distantGatewayCount))
 	}
@@ -132,7 +140,7 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 		list.Openers = append(list.Openers, m.startOpener(b, server))
 	}
 	directory := b.TempDir()
-	flags = []string{"--key", filepath.Join(directory, "exchange.key"), "--trust-gateway-keys"}
+	flags = []string{"--key", filepath.Join(directory, "exchange.key")}
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(m.ExchangeKey)
 	require.NoError(b, errors.Join(err, keyfile.CreatePEM(flags[1], "PRIVATE KEY", encodedKey)))
 	for name, value := range map[string]any{"network": m.Genesis, "openers": list} {
@@ -149,7 +157,6 @@ func (m *mockNetwork) attachWorker(server *httptest.Server, node networktest.Nod
 	mux.Handle(tuvalov1connect.NewNodeServiceHandler(worker, options))
 	mux.Handle(tuvalov1connect.NewScheduleServiceHandler(worker, options))
 	mux.Handle(tuvalov1connect.NewOpeningServiceHandler(worker, options))
-	mux.Handle(tuvalov1connect.NewExchangeServiceHandler(worker, options))
 	mux.Handle(tuvalov1connect.NewOpenerServiceHandler(worker, options))
 	server.Config.Handler, server.Config.HTTP2 = mux, &http.HTTP2Config{MaxConcurrentStreams: 8192}
 	return worker

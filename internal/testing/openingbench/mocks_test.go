@@ -2,23 +2,16 @@ package openingbench
 
 import (
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
-	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
-	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -31,57 +24,15 @@ const (
 	cutoffMargin = 200 * time.Millisecond
 	// keyDuration is that of 8 cores which take 140 µs per pairing.
 	keyDuration = 140 * time.Microsecond / 8
-	// These follow the format in bid/sealed.go.
-	traderOffset, pointOffset, nonceOffset, headerSize = 17, 65, 113, 125
-	lengthSize, tagSize, signatureSize                 = 2, 16, 64
 )
-
-// mockRound holds a round's sealed bids, whose signatures and points are random bytes.
-type mockRound struct {
-	bids    [][]byte
-	set     proof.BidSet
-	release network.Release
-	anchor  *tuvalov1.Anchor
-}
-
-// drawPayloadSize follows the scenarios' default distribution, and also returns the padded size.
-func drawPayloadSize(random *rand.Rand) (size, paddedSize int) {
-	index, _ := slices.BinarySearch([]float64{0.7, 0.9, 0.98, 0.995}, random.Float64())
-	maxSize := 64 << (2 * index)
-	return maxSize - random.IntN(maxSize/2), max(maxSize, 256)
-}
-
-func sealMockBid(b *testing.B, source *rand.ChaCha8, round network.Round, epoch network.Epoch) []byte {
-	size, paddedSize := drawPayloadSize(rand.New(source))
-	data := make([]byte, headerSize+lengthSize+paddedSize+tagSize+signatureSize)
-	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(data[:0], 1), uint64(round)), uint64(epoch))
-	_, _ = source.Read(data[traderOffset:headerSize]) // It never fails.
-	plaintext := data[headerSize:][:lengthSize+paddedSize]
-	binary.BigEndian.PutUint16(plaintext, uint16(size))
-	block, err := aes.NewCipher(data[pointOffset:][:keypool.KeySize])
-	require.NoError(b, err)
-	sealer, err := cipher.NewGCM(block)
-	require.NoError(b, err)
-	sealer.Seal(plaintext[:0], data[nonceOffset:headerSize], plaintext, data[:headerSize])
-	return data
-}
-
-func newMockRound(b *testing.B, round network.Round, epoch network.Epoch, bidCount int) *mockRound {
-	mock, hashes, source := &mockRound{}, make([]network.Hash, bidCount), rand.NewChaCha8([32]byte{byte(round)})
-	for index := range hashes {
-		sealed, err := bid.Parse(sealMockBid(b, source, round, epoch))
-		require.NoError(b, err)
-		mock.bids, hashes[index] = append(mock.bids, sealed.Bytes()), sealed.ComputeHash()
-	}
-	mock.set = proof.NewBidTree(hashes).ComputeBidSet(round)
-	return mock
-}
 
 // mockNetwork is what its workers share.
 type mockNetwork struct {
 	*networktest.Network
 	workload
 	rounds map[uint64]*mockRound
+	// bidIndexes is the same in every round.
+	bidIndexes map[network.G1]uint64
 	// link is the client's. It limits sealed bids only after an outage, because the time before a key is compressed.
 	link *rate.Limiter
 }
@@ -99,7 +50,6 @@ func (m *mockNetwork) getTriggerTime(round uint64) time.Time {
 type mockWorker struct {
 	tuvalov1connect.UnimplementedOpenerServiceHandler
 	tuvalov1connect.UnimplementedScheduleServiceHandler
-	tuvalov1connect.UnimplementedExchangeServiceHandler
 	tuvalov1connect.UnimplementedOpeningServiceHandler
 	network *mockNetwork
 	node    networktest.Node
@@ -112,19 +62,19 @@ type mockWorker struct {
 	servedBidCount atomic.Int64
 }
 
-// spendKeyTime returns once the worker would have computed keys and the client's link would have carried them.
-func (w *mockWorker) spendKeyTime(ctx context.Context, keys []byte) error {
+// spendKeyTime returns once the worker would have computed values and the client's link would have carried them.
+func (w *mockWorker) spendKeyTime(ctx context.Context, values []byte) error {
 	readyAt := time.Now()
 	w.cores <- struct{}{}
 	if ctx.Err() == nil {
 		// Counting from idleAt keeps the timers' lateness from adding up.
-		w.idleAt = readyAt.Add(max(w.idleAt.Sub(readyAt), 0) + time.Duration(len(keys)/keypool.KeySize)*keyDuration)
+		w.idleAt = readyAt.Add(max(w.idleAt.Sub(readyAt), 0) + time.Duration(len(values)/keypool.ValueSize)*keyDuration)
 		if !wakeup.Sleep(ctx, time.Until(w.idleAt)) {
 			w.idleAt = time.Now()
 		}
 	}
 	<-w.cores
-	return w.network.link.WaitN(ctx, len(keys))
+	return w.network.link.WaitN(ctx, len(values))
 }
 
 func (w *mockWorker) GetStatus(context.Context, *connect.Request[tuvalov1.GetStatusRequest],
@@ -159,7 +109,7 @@ func (w *mockWorker) WatchOpening(ctx context.Context, request *connect.Request[
 	}
 	closedAt := m.Genesis.GetTriggerTime(round.set.Round).Add(m.closeDelay - cutoffMargin)
 	sendAt := func(instant time.Time, bidCount uint64, response *tuvalov1.WatchOpeningResponse) {
-		response.BidCount, response.ByteCount = bidCount, bidCount*meanSealedSize
+		response.BidCount, response.ByteCount, response.ServesPairingValues = bidCount, bidCount*meanSealedSize, true
 		if wakeup.Sleep(ctx, time.Until(instant)) {
 			_ = stream.Send(response) // It fails only once the client has left.
 		}
@@ -196,14 +146,14 @@ func (w *mockWorker) GetSealedBids(ctx context.Context, request *connect.Request
 	return response, nil
 }
 
-func (w *mockWorker) GetBidKeys(ctx context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest],
-) (*connect.Response[tuvalov1.GetBidKeysResponse], error) {
-	round, response := request.Msg.GetRound(), &tuvalov1.GetBidKeysResponse{}
+func (w *mockWorker) GetPairingValues(ctx context.Context, request *connect.Request[tuvalov1.GetPairingValuesRequest],
+) (*connect.Response[tuvalov1.GetPairingValuesResponse], error) {
+	round, response := request.Msg.GetRound(), &tuvalov1.GetPairingValuesResponse{}
 	for _, index := range request.Msg.GetIndexes() {
-		response.Keys = append(response.Keys, w.network.rounds[round].bids[index][pointOffset:][:keypool.KeySize]...)
+		response.Values = append(response.Values, w.network.rounds[round].getValue(index)...)
 	}
 	wakeup.Sleep(ctx, time.Until(w.network.getTriggerTime(round).Add(w.network.keyDelay)))
-	return connect.NewResponse(response), w.spendKeyTime(ctx, response.Keys)
+	return connect.NewResponse(response), w.spendKeyTime(ctx, response.Values)
 }
 
 func (w *mockWorker) addRound(round *tuvalov1.OpenerRound) *keypool.KeyFuture {
@@ -221,14 +171,14 @@ func (w *mockWorker) SetRoundKey(_ context.Context, request *connect.Request[tuv
 	return connect.NewResponse(&tuvalov1.SetRoundKeyResponse{}), nil
 }
 
-func (w *mockWorker) DeriveBidKeys(ctx context.Context, request *connect.Request[tuvalov1.DeriveBidKeysRequest],
-) (*connect.Response[tuvalov1.DeriveBidKeysResponse], error) {
-	response := &tuvalov1.DeriveBidKeysResponse{}
-	for encapsulation := range slices.Chunk(request.Msg.GetEncapsulations(), keypool.EncapsulationSize) {
-		response.Keys = append(response.Keys, encapsulation[len(network.Identity{}):][:keypool.KeySize]...)
+func (w *mockWorker) ComputePairingValues(ctx context.Context, request *connect.Request[tuvalov1.ComputePairingValuesRequest],
+) (*connect.Response[tuvalov1.ComputePairingValuesResponse], error) {
+	round, response := w.network.rounds[request.Msg.GetRound().GetRound()], &tuvalov1.ComputePairingValuesResponse{}
+	for point := range slices.Chunk(request.Msg.GetPoints(), keypool.PointSize) {
+		response.Values = append(response.Values, round.getValue(w.network.bidIndexes[network.G1(point)])...)
 	}
 	if _, err := w.addRound(request.Msg.GetRound()).WaitOpener(ctx); err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(response), w.spendKeyTime(ctx, response.Keys)
+	return connect.NewResponse(response), w.spendKeyTime(ctx, response.Values)
 }

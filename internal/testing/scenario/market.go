@@ -17,7 +17,7 @@ import (
 // connectMarket returns the recorder of the market that has this display name.
 func connectMarket(ctx context.Context, options *Options, name string, hasRecovery bool) (r *recorder, err error) {
 	r = &recorder{genesis: options.Genesis, market: name, dial: options.getDialer(), http: newHTTPClient(options.getDialer()), hasRecovery: hasRecovery}
-	clientOptions := client.Options{Market: name, Dial: r.dial, Openers: options.Openers, TrustGatewayKeys: options.TrustGatewayKeys, AcceptIncomplete: hasRecovery}
+	clientOptions := client.Options{Market: name, Dial: r.dial, Openers: options.Openers, AcceptIncomplete: hasRecovery}
 	// The checker compares each refusal with the cutoff, which may be later than the default send margin.
 	clientOptions.SendMargin = client.NoSendMargin
 	if r.client, err = client.Connect(ctx, r.genesis, clientOptions); err != nil {

@@ -42,8 +42,6 @@ type Options struct {
 	ExchangeKey    ed25519.PrivateKey
 	Openers        []client.Opener
 	ClockTolerance time.Duration
-	// TrustGatewayKeys is that of client.Options.
-	TrustGatewayKeys bool
 	// Market, if set, restricts the run to one of the scenario's markets.
 	Market string
 	// BidRetention is that of a running network's gateways, if it is shorter than the run.

@@ -1,0 +1,24 @@
+package client
+
+import (
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// MaxLocalKeys is the most key sources of a round that may be opened without workers.
+const MaxLocalKeys = maxLocalKeys
+
+// SuspendWorkersExcept gives all parts to the named workers, however slow they are on a loaded machine.
+func (e *Exchange) SuspendWorkersExcept(names ...string) {
+	records := map[string]*workerRecord{LocalWorkerName: e.workers.getRecord(network.Member{Name: LocalWorkerName}, 1)}
+	for _, worker := range append(e.client.bulkNodes.getMembers(network.RoleGateway), e.openers...) {
+		records[worker.member.Name] = e.workers.getRemoteRecord(worker)
+	}
+	for _, name := range names {
+		delete(records, name)
+	}
+	for _, record := range records {
+		record.keyProfiles.suspendProfiles(time.Hour)
+	}
+}
