@@ -49,7 +49,7 @@ func (c *Client) FindNextRound(ctx context.Context, delay time.Duration) (networ
 		return 0, err
 	}
 	latency := cmp.Or(c.latency.estimateHighLatency(), o.firstLatency)
-	storedAt := o.networkTime.Add(time.Since(o.receivedAt) + max(delay, latency) + nextRoundSlack)
+	storedAt := o.networkTime.Add(time.Since(o.receivedAt) + delay + latency + nextRoundSlack)
 	lastMissed := max(c.genesis.GetDueRound(storedAt.Add(max(o.cutoffMargin, c.triggers.sendMargin))),
 		o.CutoffRound, o.FirstScheduledRound-1, c.triggers.getLastDueRound(c.genesis))
 	return lastMissed + 1, c.genesis.CheckRound(lastMissed + 1)

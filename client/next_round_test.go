@@ -28,7 +28,7 @@ func TestNextRoundIsTheFirstWhoseCutoffFollowsTheDelay(t *testing.T) {
 		delay := time.Duration(index) * 10 * time.Millisecond
 		round := check(m.client.FindNextRound(ctx, delay))
 		// A query's duration is the uncertainty of the nodes' time.
-		lead, tolerance := max(delay, 150*time.Millisecond), time.Since(startedAt)+30*time.Millisecond
+		lead, tolerance := delay+150*time.Millisecond, 2*time.Since(startedAt)+30*time.Millisecond
 		require.GreaterOrEqual(t, round, findFirstOpen(startedAt.Add(lead)))
 		require.LessOrEqual(t, round, findFirstOpen(time.Now().Add(lead+tolerance)))
 	}

@@ -117,7 +117,7 @@ func (r *Receipt) verifyWith(chain *network.Chain, isSigned signatureCheck) erro
 // VerifyBid is Verify, and also checks that the receipt is for exactly sealed.
 func (r *Receipt) VerifyBid(chain *network.Chain, sealed *bid.Sealed) error {
 	expected := NewReceipt(sealed)
-	expected.GatewaySignature, expected.Path, expected.TriggerTime = r.GatewaySignature, r.Path, r.TriggerTime
+	expected.GatewaySignature, expected.Path, expected.TriggerTime, expected.ClientID = r.GatewaySignature, r.Path, r.TriggerTime, r.ClientID
 	if *r != expected {
 		return fmt.Errorf("receipt for bid %s of round %d with hash %s does not describe bid %s of round %d with hash %s",
 			r.BidID, r.Round, r.BidHash, sealed.ID, sealed.Round, expected.BidHash)

@@ -12,7 +12,7 @@ const (
 	// maxQueryAge is how old the current round may be from which an offset counts. Bids within that time share one query, or its failure.
 	maxQueryAge = 50 * time.Millisecond
 	// delayPerPendingBid estimates how long a bid waits behind each unanswered one of a burst. See journal/next-round.md.
-	delayPerPendingBid = 150 * time.Microsecond
+	delayPerPendingBid = 100 * time.Microsecond
 )
 
 // RoundSelector selects a new bid's round, once. The zero value is invalid.

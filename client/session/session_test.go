@@ -235,7 +235,7 @@ func testKills(t *testing.T, r *trader) {
 	gateways := r.cluster.GetNodes(network.RoleGateway)
 	var answeredIDs []bid.ID
 	for run := range len(gateways) + 1 {
-		command := devnettest.NewCommand(r.ctx, r.buildArguments("bid", "stream", "--journal", r.journalDirectory)...)
+		command := devnettest.NewCommand(r.ctx, r.buildArguments("bid", "stream", "--keep-sealed", "--journal", r.journalDirectory)...)
 		command.Stderr = t.Output()
 		input, inputErr := command.StdinPipe()
 		output, outputErr := command.StdoutPipe()
@@ -254,6 +254,9 @@ func testKills(t *testing.T, r *trader) {
 			receipt, err := proof.ParseReceipt(lines.Bytes())
 			require.NoError(t, err, lines.Text())
 			require.Equal(t, strconv.Itoa(index), receipt.ClientID)
+			if index == 0 {
+				require.NoError(t, devnettest.RunCommandInProcess(r.ctx, lines.Text(), io.Discard, "verify", "-", "--network", r.cluster.Join(devnet.NetworkFileName)))
+			}
 			if index == len(answeredIDs) {
 				answeredIDs = append(answeredIDs, receipt.BidID)
 			}

@@ -86,8 +86,10 @@ func newBidStreamCommand() *cobra.Command {
 		})
 		if answers.err != nil {
 			return errors.Join(stream.reportUnwrittenAnswers(), stream.getVerdict())
+		} else if inputContext.Err() != nil {
+			return stream.getVerdict() // A signal or a failure of the journal has ended the input.
 		}
-		return errors.Join(ignoreInterrupt(command, err), stream.getVerdict())
+		return errors.Join(err, stream.getVerdict())
 	})
 }
 
