@@ -7,12 +7,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 )
 
 // appender is the worker that writes a replica's Raft log, so that no fsync blocks the loop.
 type appender struct {
 	*lifecycle
-	store         *store
+	store         *store.Store
 	raftLog       *raftlog.Log
 	appendSeconds prometheus.Observer
 	batches       <-chan *appendBatch
@@ -28,12 +29,12 @@ func (a *appender) run() error {
 		case <-a.ctx.Done():
 			return nil
 		}
-		if err := a.store.markDirectory(batch.format); err != nil {
+		if err := a.store.MarkDirectory(batch.format); err != nil {
 			return err
 		}
 		if batch.snapshot != nil {
 			// This one record switches the log and the state database together.
-			metadata, applied := batch.metadata, batch.snapshot.applied
+			metadata, applied := batch.metadata, batch.snapshot.Applied
 			metadata.Commit = applied.GetIndex()
 			if err := a.raftLog.Reset(metadata, raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}); err != nil {
 				return err

@@ -139,7 +139,7 @@ func BenchmarkPropose(b *testing.B) {
 				b.ReportMetric(latencies[(b.N-1)*permille/1000].Seconds()*1000, unit)
 			}
 			var writtenBytes uint64
-			for _, level := range groups[0].store.state.db.Metrics().Levels {
+			for _, level := range groups[0].store.GetState().GetMetrics().Levels {
 				writtenBytes += level.TableBytesFlushed + level.TableBytesCompacted
 			}
 			b.ReportMetric(float64(writtenBytes)/float64(b.N*load.valueCount*load.valueSize), "state-write-amp")

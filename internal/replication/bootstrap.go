@@ -2,12 +2,12 @@ package replication
 
 import (
 	"bytes"
-	"context"
-	"errors"
-	"fmt"
 	"slices"
+	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -22,7 +22,7 @@ import (
 func (g *Group) SetFoundingGuard(mayFound func(raftID uint64) bool) { g.mayFound = mayFound }
 
 func (r *replica) isEmpty() bool {
-	return r.membership == nil && !r.hasQuarantine && r.group.store.supersededBy == nil
+	return r.membership == nil && !r.hasQuarantine && r.group.store.GetSupersedingLeader() == nil
 }
 
 func (r *replica) tryBootstrap() {
@@ -33,9 +33,9 @@ func (r *replica) tryBootstrap() {
 	if genesis == nil {
 		genesis = r.proposeGenesis()
 	}
-	if genesis.GetVersion() == 1 && findReplica(genesis, r.id) != nil {
+	if genesis.GetVersion() == 1 && membership.FindReplica(genesis, r.id) != nil {
 		r.log.Info("bootstrapping the group", "member_count", len(genesis.GetMembers()))
-		r.stop(&restartError{change: func() error { return r.group.storeGenesis(genesis) }})
+		r.stop(&store.RestartError{Change: func() error { return r.group.store.WriteGenesis(genesis) }})
 	}
 }
 
@@ -47,7 +47,7 @@ func (r *replica) proposeGenesis() *peerpb.ReplicationMembership {
 		slices.ContainsFunc(r.peers.ListLive(), func(p *peertable.Peer) bool { return !p.Status.GetIsEmpty() }) {
 		return nil
 	}
-	genesis := &peerpb.ReplicationMembership{GroupId: newRandomID(), Version: 1}
+	genesis := &peerpb.ReplicationMembership{GroupId: membership.NewRandomID(), Version: 1}
 	for _, member := range r.group.listFounders() {
 		raftID := r.id
 		if p := r.peers.FindByIdentity(member.Identity); member.Identity != config.Self {
@@ -70,7 +70,7 @@ func (r *replica) proposeGenesis() *peerpb.ReplicationMembership {
 func (g *Group) listFounders() []Member {
 	desired, _ := g.getDesiredMembers()
 	isRemoved := func(initial Member) bool {
-		_, isDesired := findMember(desired, initial.Identity)
+		_, isDesired := membership.FindMember(desired, initial.Identity)
 		return !isDesired
 	}
 	if g.mayFound != nil && slices.ContainsFunc(g.config.InitialMembers, isRemoved) {
@@ -79,16 +79,21 @@ func (g *Group) listFounders() []Member {
 	return g.config.InitialMembers
 }
 
-func (g *Group) storeGenesis(genesis *peerpb.ReplicationMembership) error {
-	s := g.store
-	if _, last := s.log.GetBounds(); last.Index > 0 {
-		return nil // A snapshot arrived first.
+// returnToSupersededFiles reports whether it has stopped an empty replica whose peers have lost the newer generation.
+func (r *replica) returnToSupersededFiles() bool {
+	s := r.group.store
+	leader := s.GetSupersedingLeader()
+	if leader == nil || r.last.Index > 0 {
+		return false
 	}
-	applied := &peerpb.ReplicationAppliedState{Index: 1, Term: 1, Membership: genesis}
-	batch := s.state.db.NewBatch()
-	defer batch.Close()
-	if err := errors.Join(writeAppliedState(batch, applied), s.state.commitBatch(context.Background(), batch), s.state.flush()); err != nil {
-		return fmt.Errorf("store first membership: %w", err)
+	isStatusDue := time.Since(r.startedAt) < peerTimeout && !r.peers.IsRunning(leader.Identity) &&
+		r.group.config.Mesh.IsConnected(leader.Identity)
+	isSuperseding := func(p *peertable.Peer) bool {
+		return getPeerGeneration(p) == leader.Generation || getPeerGeneration(p).Compare(leader.ReplacedGeneration) > 0
 	}
-	return s.alignLog(applied)
+	if isStatusDue || slices.ContainsFunc(r.peers.ListRunning(), isSuperseding) {
+		return false
+	}
+	r.stop(&store.RestartError{Change: s.ReopenSupersededFiles})
+	return true
 }

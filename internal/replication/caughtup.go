@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 )
 
 // CaughtUpGroup is a Group whose reads are monotonic. After damage a replica starts
@@ -14,7 +16,7 @@ type CaughtUpGroup struct{ *Group }
 func (c CaughtUpGroup) View(read func(state pebble.Reader) error) error {
 	// The status is read before the snapshot is taken, so that it does not describe a newer state.
 	// In between, the use of the state keeps a repair from closing it.
-	return c.store.useState(func(*stateDatabase) error {
+	return c.store.UseState(func(*store.State) error {
 		if status := c.GetStatus(); !status.CaughtUp {
 			return fmt.Errorf("this %s replica has not caught up: %s", c.config.Name, status.Waiting)
 		}

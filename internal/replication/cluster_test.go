@@ -54,7 +54,7 @@ type cluster struct {
 	initial   []Member
 	desired   []Member
 	bootstrap bool
-	// rosterVersion is the version of desired.
+	// RosterVersion is the version of desired.
 	rosterVersion uint64
 	// beforeRun, if set, sees each Group between Open and Run.
 	beforeRun func(index int, group *Group)
@@ -180,7 +180,7 @@ func (c *cluster) tryStart(index int) (err error) {
 		defer close(node.stopped)
 		if node.runError = group.Run(ctx); node.runError != nil {
 			// Pebble retries a failed flush until it is closed, which stops fake time.
-			node.runError = errors.Join(node.runError, group.store.closeFiles())
+			node.runError = errors.Join(node.runError, group.store.CloseFiles())
 		}
 		node.mesh.disconnect()
 	}()

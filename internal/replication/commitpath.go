@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -47,7 +48,7 @@ func (g *Group) GetCommitPath() CommitPath {
 
 func (r *replica) publishCommitPath() {
 	var path CommitPath
-	voters := listVoters(r.membership)
+	voters := membership.ListVoters(r.membership)
 	roundTrips := []time.Duration{0}
 	for _, voter := range voters {
 		if p := r.peers.FindByRaftID(voter.GetRaftId()); r.peers.IsLive(p) {
@@ -69,7 +70,7 @@ func (r *replica) publishCommitPath() {
 			return cmp.Compare(progress[b.GetRaftId()].Match, progress[a.GetRaftId()].Match)
 		})
 		neededFollowerCount := len(voters) / 2
-		path.AwaitedPeer = getIdentity(followers[neededFollowerCount-1])
+		path.AwaitedPeer = membership.GetIdentity(followers[neededFollowerCount-1])
 	}
 	path.IsLagging = r.lag.checkLag(leaderCommitIndex, r.applied.GetIndex())
 	r.group.mutex.Lock()

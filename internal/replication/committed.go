@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
@@ -40,7 +41,7 @@ func (s *sharedWitnessState) raiseApplied(generation Generation, position raftlo
 }
 
 func (s *sharedWitnessState) raiseToApplied(applied *peerpb.ReplicationAppliedState) {
-	s.raiseApplied(getGeneration(applied.GetMembership()), raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()})
+	s.raiseApplied(membership.GetGeneration(applied.GetMembership()), raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()})
 }
 
 func (c *committedEntry) encode() []byte {
@@ -58,7 +59,7 @@ func (c *committedEntry) raiseToEncoded(data []byte) (rest []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.raise(Generation{entry.GenerationNumber, entry.GroupID}, raftlog.Position{Term: entry.Term, Index: entry.Index})
+	c.raise(Generation{Number: entry.GenerationNumber, GroupID: entry.GroupID}, raftlog.Position{Term: entry.Term, Index: entry.Index})
 	return data[size:], nil
 }
 

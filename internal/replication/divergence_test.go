@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 // The groups in this file have not read their optional witness, unless a test says so.
@@ -234,7 +233,7 @@ func TestCompactedLogFromAFastClockDoesNotReplaceTheRestoredMajoritysHistory(t *
 			c.proposeForgotten(10)
 			c.raiseTerm(fastClockTerm, c.listDesired()...)
 			c.waitHealthy()
-			c.addFences(maxFenceBoundaryCount/2 - 1)
+			c.addFences(recovery.MaxFenceBoundaryCount/2 - 1)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -255,7 +254,7 @@ func TestCompactedLogDoesNotReplaceAHistoryThatForkedBeforeEveryListedFence(t *t
 			c.proposeForgotten(10)
 			c.raiseTerm(fastClockTerm, c.listDesired()...)
 			c.waitHealthy()
-			c.addFences(maxFenceBoundaryCount / 2)
+			c.addFences(recovery.MaxFenceBoundaryCount / 2)
 		})
 		require.False(c.t, c.isLossVisible(c.listDesired()...))
 		c.start(0)
@@ -271,7 +270,7 @@ func TestCompactedLogDoesNotReplaceAHistoryThatForkedAtADroppedFence(t *testing.
 			c.proposeForgotten(10)
 			// This is the widest skip of a fence whose clock is behind the terms.
 			const skippedTermCount = 1 << 26
-			for offset := range uint64(maxFenceBoundaryCount/2 + 2) {
+			for offset := range uint64(recovery.MaxFenceBoundaryCount/2 + 2) {
 				c.raiseTerm(fastClockTerm+(offset+1)*skippedTermCount, c.listDesired()...)
 				c.waitHealthy()
 			}
@@ -295,20 +294,4 @@ func TestRestoredMajorityMovesAboveTheTermOfAWitnessThatItReadsLate(t *testing.T
 		c.propose(0, 3)
 		c.checkReturnOfAbsentNode()
 	})
-}
-
-func TestFenceBoundariesAreThoseOfTheLatestFences(t *testing.T) {
-	// Each fence is followed by an ordinary election.
-	var entries []*raftpb.Entry
-	const lastIndex = 2*maxFenceBoundaryCount + 1
-	for index := uint64(2); index <= lastIndex; index++ {
-		entries = append(entries, &raftpb.Entry{Index: new(index), Term: new(index/2<<20 + index%2)})
-	}
-	boundaries := listFenceBoundaries(&peerpb.ReplicationAppliedState{Index: 1, Term: 1}, entries)
-	require.Len(t, boundaries, maxFenceBoundaryCount)
-	for offset, boundary := range boundaries {
-		expected := entries[len(entries)-1-maxFenceBoundaryCount+offset]
-		require.Equal(t, expected.GetIndex(), boundary.GetIndex())
-		require.Equal(t, expected.GetTerm(), boundary.GetTerm())
-	}
 }

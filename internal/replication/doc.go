@@ -11,9 +11,9 @@
 //   - The state database has no write-ahead log. The Raft log is compacted only
 //     up to what that database has flushed.
 //   - A snapshot is received into a second database, which Raft and readers see
-//     only once it equals a leader's state at one index (snapshot.go).
+//     only once it equals a leader's state at one index (package transfer).
 //   - A replica repairs damage and keeps its Raft ID. It gives up files that it can
-//     partly read only while a majority runs without it (repair.go).
+//     partly read only while a majority runs without it (package transfer).
 //
 // A Group outlives its replicas. A replica is one incarnation of the Raft node;
 // a bootstrap, a new Raft ID or damage ends it and starts the next. One goroutine

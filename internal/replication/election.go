@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -17,7 +18,7 @@ import (
 // getFarthestRoundTrip returns the round trip to the farthest voter.
 func (r *replica) getFarthestRoundTrip() (roundTrip time.Duration) {
 	for p := range r.peers.All() {
-		if isVoter(r.membership, p.Status.GetRaftId()) {
+		if membership.IsVoter(r.membership, p.Status.GetRaftId()) {
 			roundTrip = max(roundTrip, p.GetRoundTrip())
 		}
 	}
@@ -55,7 +56,7 @@ func (r *replica) tickRaft() {
 func (r *replica) recordLateness() {
 	samples := map[uint64]time.Duration{}
 	for p := range r.peers.All() {
-		if isVoter(r.membership, p.Status.GetRaftId()) {
+		if membership.IsVoter(r.membership, p.Status.GetRaftId()) {
 			samples[p.Status.GetRaftId()] = max(0, p.GetSilence()-statusInterval-tickInterval)
 		}
 	}
@@ -76,11 +77,11 @@ func (r *replica) hasLossyLinks(raftID uint64) bool {
 	}
 	for p := range r.peers.All() {
 		if slices.Contains(p.Status.GetLossyRaftIds(), raftID) && p.Status.GetCanCampaign() && r.peers.IsLive(p) &&
-			isVoter(r.membership, p.Status.GetRaftId()) {
+			membership.IsVoter(r.membership, p.Status.GetRaftId()) {
 			reporterCount++
 		}
 	}
-	return reporterCount > 0 && reporterCount > len(listVoters(r.membership))/2
+	return reporterCount > 0 && reporterCount > len(membership.ListVoters(r.membership))/2
 }
 
 // handleLeaderStepDown forgets a leader whose status shows that it has restarted or stepped down.
@@ -103,7 +104,7 @@ func (r *replica) isDiskStalled() bool {
 // checkLeaderProgress deposes a leader that still sends heartbeats but holds up the group.
 func (r *replica) checkLeaderProgress() {
 	switch {
-	case r.isDiskStalled() && len(listVoters(r.membership)) > 1:
+	case r.isDiskStalled() && len(membership.ListVoters(r.membership)) > 1:
 		r.log.Error("stepping down: the Raft log write is stalled", "duration", r.storage.getAppendDuration())
 	case r.election.IsYielding(time.Now()):
 		r.log.Warn("stepping down: other voters are far faster", "mean_delays", fmt.Sprintf("%+v", r.election.GetMeanDelays()))
@@ -117,7 +118,7 @@ func (r *replica) checkLeaderProgress() {
 
 // recordDelays runs on every tick.
 func (r *replica) recordDelays() {
-	voters := listVoters(r.membership)
+	voters := membership.ListVoters(r.membership)
 	var peerDelays []time.Duration
 	for _, voter := range voters {
 		// A voter that lags is idle, which would pass for fast.
@@ -131,7 +132,7 @@ func (r *replica) recordDelays() {
 }
 
 func (r *replica) canCampaign() bool {
-	return r.recovery.IsVerified() && isVoter(r.membership, r.id) && r.mayLead(r.last) &&
+	return r.recovery.IsVerified() && membership.IsVoter(r.membership, r.id) && r.mayLead(r.last) &&
 		r.shutdownAt.IsZero() && !r.isDiskStalled() && !r.election.IsYielding(time.Now())
 }
 
@@ -153,11 +154,11 @@ func (r *replica) tryCampaign() {
 	if r.leaderID != raft.None || !r.canCampaign() {
 		return
 	}
-	voters := listVoters(r.membership)
+	voters := membership.ListVoters(r.membership)
 	view := election.View{Last: r.last, VoterCount: len(voters)}
 	// An absent voter may complete the majority that has diverged from this replica, whose election would end their history.
 	isVoterAbsent := slices.ContainsFunc(voters, func(voter *peerpb.ReplicationMember) bool {
-		return voter.GetRaftId() != r.id && !r.peers.IsRunning(getIdentity(voter)) && !r.isLost(getIdentity(voter))
+		return voter.GetRaftId() != r.id && !r.peers.IsRunning(membership.GetIdentity(voter)) && !r.isLost(membership.GetIdentity(voter))
 	})
 	for _, voter := range voters {
 		p := r.peers.FindByRaftID(voter.GetRaftId())

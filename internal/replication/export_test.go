@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 )
 
@@ -58,7 +60,7 @@ func (c Cluster) HoldMessages(isHeld func(from, to int, kind transport.Kind, pay
 func (g *Group) ListVoters() (indexes []int, version uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for _, identity := range listVoterIdentities(g.memberships[0], 0) {
+	for _, identity := range membership.ListVoterIdentities(g.memberships[0], 0) {
 		indexes = append(indexes, int(identity[0]))
 	}
 	slices.Sort(indexes)
@@ -67,6 +69,6 @@ func (g *Group) ListVoters() (indexes []int, version uint64) {
 
 // ReadAppliedIndex returns the index of a state, or 0 if it is unreadable.
 func ReadAppliedIndex(state pebble.Reader) uint64 {
-	applied, _ := readAppliedState(state)
+	applied, _ := store.ReadAppliedState(state)
 	return applied.GetIndex()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
@@ -114,7 +115,7 @@ func TestRolledBackVotersFenceWhatTheyMayHaveForgottenBeforeTheyElectALeader(t *
 }
 
 type distrustingHistory struct {
-	noHistory
+	store.NoHistory
 	isDistrusted atomic.Bool
 }
 

@@ -4,38 +4,13 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-// The membership records the group's format and each member's settings. They change by a configuration entry
-// that changes no vote, so they are committed, snapshotted and known after a restart like the members themselves.
-//
-// A replica that cannot read a format must never apply an entry of it. So the leader activates a format only
-// while every member reports it, a replica marks its data directory before it stores the activation, and
-// from then on it ignores any peer that reports a lower one.
-
-const (
-	// firstFormat is the format of a group that has activated none.
-	firstFormat = 1
-	// minPeerFormat is supported by every version that can connect, so its activation waits for no absent member.
-	minPeerFormat = 2
-	// confirmingFormat changes no stored data. It shows that no member, even an absent one, answers without its external witness.
-	confirmingFormat = 4
-)
-
-// CurrentFormat is the highest format of the gateways in this version. The registry has no use for format 4.
-const CurrentFormat = 5
-
-// FormatActivator is a StateMachine whose behaviour depends on the group's format.
-type FormatActivator interface {
-	// ActivateFormat is called at the log index of an activation. It may be called again with the same format.
-	ActivateFormat(batch *pebble.Batch, format uint32) error
-}
 
 // MemberReport is what a member of the group has said about itself.
 type MemberReport struct {
@@ -65,46 +40,20 @@ func (g *Group) GetMemberReports() []MemberReport {
 func (g *Group) GetFormerSettings(identity network.Identity) []byte {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return findFormerSettings(g.memberships[0], identity)
-}
-
-func findFormerSettings(membership *peerpb.ReplicationMembership, identity network.Identity) []byte {
-	for _, former := range membership.GetFormerMembers() {
-		if getIdentity(former) == identity {
-			return former.GetSettings()
-		}
-	}
-	return nil
-}
-
-// keepFormerSettings precedes the removal of the member with raftID.
-func keepFormerSettings(membership *peerpb.ReplicationMembership, raftID uint64) {
-	for _, member := range membership.GetMembers() {
-		if member.GetRaftId() != raftID || len(member.GetSettings()) == 0 {
-			continue
-		}
-		others := slices.DeleteFunc(membership.FormerMembers, func(former *peerpb.ReplicationMember) bool {
-			return getIdentity(former) == getIdentity(member)
-		})
-		membership.FormerMembers = append(others, &peerpb.ReplicationMember{Identity: member.GetIdentity(), Settings: member.GetSettings()})
-	}
-}
-
-func getFormat(membership *peerpb.ReplicationMembership) uint32 {
-	return max(firstFormat, membership.GetFormat())
+	return membership.FindFormerSettings(g.memberships[0], identity)
 }
 
 // getRequiredFormat includes an activation that is in the log but not applied yet.
 func (r *replica) getRequiredFormat() uint32 {
-	return max(getFormat(r.membership), getFormat(r.pendingMembership))
+	return max(membership.GetFormat(r.membership), membership.GetFormat(r.pendingMembership))
 }
 
 func (r *replica) getMemberReport(member *peerpb.ReplicationMember) MemberReport {
-	report := MemberReport{Identity: getIdentity(member), IsVoter: member.GetIsVoter(), Settings: member.GetSettings()}
+	report := MemberReport{Identity: membership.GetIdentity(member), IsVoter: member.GetIsVoter(), Settings: member.GetSettings()}
 	if config := &r.group.config; report.Identity == config.Self {
-		report.MaxFormat, report.Settings = max(firstFormat, config.MaxFormat), config.Settings
+		report.MaxFormat, report.Settings = max(membership.FirstFormat, config.MaxFormat), config.Settings
 	} else if p := r.peers.FindByIdentity(report.Identity); r.peers.IsLive(p) {
-		report.MaxFormat, report.Settings = max(firstFormat, p.Status.GetMaxFormat()), p.Status.GetSettings()
+		report.MaxFormat, report.Settings = max(membership.FirstFormat, p.Status.GetMaxFormat()), p.Status.GetSettings()
 		report.isFetchingCommands = p.Status.GetIsFetchingCommands()
 	}
 	return report
@@ -121,17 +70,17 @@ func (r *replica) publishMemberReports() {
 }
 
 // recordReports writes the members' settings, and the highest format that all of them support, into membership.
-func (r *replica) recordReports(membership *peerpb.ReplicationMembership) (isChanged bool) {
+func (r *replica) recordReports(m *peerpb.ReplicationMembership) (isChanged bool) {
 	commonFormat := r.group.config.MaxFormat
-	for _, member := range membership.GetMembers() {
+	for _, member := range m.GetMembers() {
 		report := r.getMemberReport(member)
-		commonFormat = min(commonFormat, max(minPeerFormat, report.MaxFormat))
+		commonFormat = min(commonFormat, max(membership.MinPeerFormat, report.MaxFormat))
 		if !bytes.Equal(member.GetSettings(), report.Settings) {
 			member.Settings, isChanged = report.Settings, true
 		}
 	}
-	if commonFormat > getFormat(membership) && !r.isAnyStateUnchecked() {
-		membership.Format, isChanged = commonFormat, true
+	if commonFormat > membership.GetFormat(m) && !r.isAnyStateUnchecked() {
+		m.Format, isChanged = commonFormat, true
 	}
 	return isChanged
 }
@@ -148,18 +97,18 @@ func (r *replica) proposeReports(desired []Member, rosterVersion uint64) {
 	}
 	// A change of the roster alone is no reason for an entry, because readers ignore the members that it does not list.
 	next.FormerMembers = slices.DeleteFunc(next.FormerMembers, func(former *peerpb.ReplicationMember) bool {
-		_, isDesired := findMember(desired, getIdentity(former))
+		_, isDesired := membership.FindMember(desired, membership.GetIdentity(former))
 		return !isDesired
 	})
 	isJoiningWithOldVersion := func(member Member) bool {
 		p := r.peers.FindByIdentity(member.Identity)
-		return r.peers.IsLive(p) && max(firstFormat, p.Status.GetMaxFormat()) < getFormat(next)
+		return r.peers.IsLive(p) && max(membership.FirstFormat, p.Status.GetMaxFormat()) < membership.GetFormat(next)
 	}
 	if slices.ContainsFunc(desired, isJoiningWithOldVersion) {
 		return
 	}
 	next.Version++
-	change := &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), NodeId: new(r.id), Context: marshalMessage(next)}
+	change := &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), NodeId: new(r.id), Context: peerpb.MustMarshal(next)}
 	_ = r.node.ProposeConfChange(change) // The next tick repeats a dropped proposal.
 }
 
@@ -167,7 +116,7 @@ func (r *replica) proposeReports(desired []Member, rosterVersion uint64) {
 // but its statuses are echoed. Otherwise it would report this replica as unreachable, and advise a recovery from older data.
 func (r *replica) rejectIncompatiblePeer(from network.Identity, status *peerpb.ReplicationStatus) bool {
 	format := r.getRequiredFormat()
-	if max(firstFormat, status.GetMaxFormat()) >= format {
+	if max(membership.FirstFormat, status.GetMaxFormat()) >= format {
 		return false
 	}
 	r.group.oldVersionWarning.Do(func() {
@@ -175,12 +124,4 @@ func (r *replica) rejectIncompatiblePeer(from network.Identity, status *peerpb.R
 	})
 	r.peers.RecordStatus(from, status, true)
 	return true
-}
-
-// activateFormat tells the state machine of membership's format.
-func activateFormat(machine StateMachine, batch *pebble.Batch, membership *peerpb.ReplicationMembership) error {
-	if activator, isActivator := machine.(FormatActivator); isActivator && getFormat(membership) > firstFormat {
-		return activator.ActivateFormat(batch, getFormat(membership))
-	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -56,9 +57,9 @@ func (c *cluster) startRecordCluster(readsAtLoad bool) {
 	}
 	c.compactLogs()
 	for index := range 3 {
-		state := c.getGroup(index).store.state
-		require.NoError(c.t, state.db.Compact(c.t.Context(), nil, []byte{0xff, 0xff, 0xff}, false))
-		state.compactions.pause()
+		state := c.getGroup(index).store.GetState()
+		require.NoError(c.t, state.CompactTables(c.t.Context()))
+		state.PauseCompactions()
 	}
 }
 
@@ -84,7 +85,7 @@ func (c *cluster) commitRecords(commands ...string) network.Hash {
 
 func (c *cluster) flushStates(indexes ...int) {
 	for _, index := range indexes {
-		require.NoError(c.t, c.getGroup(index).store.state.flush())
+		require.NoError(c.t, c.getGroup(index).store.GetState().Flush())
 	}
 }
 
@@ -196,7 +197,7 @@ func (c *cluster) damageAtDifferentIndexes(commands [2][]string) network.Hash {
 	c.flushStates(2)
 	c.kill(0, 1, 2)
 	appliedIndexes := map[uint64]bool{}
-	c.beforeRun = func(_ int, group *Group) { appliedIndexes[group.store.readApplied().GetIndex()] = true }
+	c.beforeRun = func(_ int, group *Group) { appliedIndexes[group.store.ReadApplied().GetIndex()] = true }
 	for index, text := range []string{"<old 11>", "<old 19>", "<old 28>"} {
 		c.damageTables(index, text, 0xff, 0xff)
 	}
@@ -250,7 +251,7 @@ func TestReplicasOfTheCurrentFormatCompleteEachOtherInUnwrittenKeys(t *testing.T
 func TestReplicasOfTheCurrentFormatCopyNoKeyThatMayDiffer(t *testing.T) {
 	runCoarseCluster(t, func(c *cluster) {
 		c.damageAtDifferentIndexes([2][]string{{"r11=", "r19=1", "r27="}, {"r12=2", "r20=", "r28=2"}})
-		<-time.After(lossTimeout / 2)
+		<-time.After(transfer.LossTimeout / 2)
 		for index := range 3 {
 			_, _, err := c.getGroup(index).ComputeStateHash()
 			require.Error(c.t, err, "node %d has combined states that differ", index)

@@ -1,6 +1,8 @@
 package replication
 
-import "time"
+import (
+	"time"
+)
 
 // A control command, such as a round's close, commits behind every earlier entry. When the links suddenly slow
 // tenfold, each millisecond of load that still enters the log delays it by ten. The proposers learn of that late,

@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -23,28 +23,6 @@ import (
 //     therefore elects nobody, not even a current replica, which may lack entries from after the checkpoint.
 //   - An entry survives every rollback, or its loss is detected, if the witness took it while it had no higher fence
 //     term. A voter that restarts without a leader records such a term before it acts (package recovery).
-
-// Generation identifies one history of a group. Number is 0 until the first rebuild.
-type Generation struct{ Number, GroupID uint64 }
-
-// NewGeneration returns a generation above previousNumber. The clock also orders it
-// after earlier ones of which no reachable node knows.
-func NewGeneration(previousNumber uint64) Generation {
-	return Generation{max(previousNumber+1, uint64(time.Now().UnixMilli())), newRandomID()}
-}
-
-// Compare orders generations. The group ID decides between concurrent rebuilds, but not between
-// two foundings: a stray disk of an abandoned founding must not supersede the working group.
-func (g Generation) Compare(other Generation) int {
-	if g.Number != other.Number || g.Number == 0 {
-		return cmp.Compare(g.Number, other.Number)
-	}
-	return cmp.Compare(g.GroupID, other.GroupID)
-}
-
-func getGeneration(membership *peerpb.ReplicationMembership) Generation {
-	return Generation{membership.GetGeneration(), membership.GetGroupId()}
-}
 
 // Checkpoint is an entry that a generation has committed. It is zero for a group that does not exist.
 type Checkpoint struct {
@@ -64,7 +42,7 @@ func (c Checkpoint) Compare(other Checkpoint) int {
 	return cmp.Or(c.Generation.Compare(other.Generation), c.Committed.Compare(other.Committed))
 }
 
-// listVoters returns the keys of Synced.
+// ListVoters returns the keys of Synced.
 func (c Checkpoint) listVoters() (voters []network.Identity) {
 	for text := range c.Synced {
 		if voter := (network.Identity{}); voter.UnmarshalText([]byte(text)) == nil {
@@ -140,7 +118,7 @@ func (g *Group) SetWitnessed(checkpoint Checkpoint) {
 // GetCheckpoint returns the replica's last applied entry. Only a leader fills Synced.
 func (g *Group) GetCheckpoint(ctx context.Context) (checkpoint Checkpoint, err error) {
 	err = g.callReplica(ctx, func(r *replica) error {
-		checkpoint.Generation = getGeneration(r.applied.GetMembership())
+		checkpoint.Generation = membership.GetGeneration(r.applied.GetMembership())
 		checkpoint.Committed = raftlog.Position{Term: r.applied.GetTerm(), Index: r.applied.GetIndex()}
 		checkpoint.FenceTerm, checkpoint.MembershipVersion = r.recovery.GetReachedFenceTerm(), r.applied.GetMembership().GetVersion()
 		if r.isLeaderReady() {
@@ -153,44 +131,44 @@ func (g *Group) GetCheckpoint(ctx context.Context) (checkpoint Checkpoint, err e
 
 func (r *replica) listSyncedEntries() map[string]raftlog.Position {
 	synced, progress := map[string]raftlog.Position{}, r.getProgress()
-	for _, voter := range listVoters(r.membership) {
+	for _, voter := range membership.ListVoters(r.membership) {
 		// A later leader may replace an entry that is not committed.
 		index := min(progress[voter.GetRaftId()].Match, r.applied.GetIndex())
-		synced[getIdentity(voter).String()] = raftlog.Position{Term: r.getLeaderEntryTerm(index), Index: index}
+		synced[membership.GetIdentity(voter).String()] = raftlog.Position{Term: r.getLeaderEntryTerm(index), Index: index}
 	}
 	return synced
 }
 
 // isObsolete reports whether membership, which may be nil, is of a generation that the witness knows to be replaced.
-func (r *replica) isObsolete(membership *peerpb.ReplicationMembership) bool {
-	return membership != nil && getGeneration(membership).Compare(r.witnessed.Generation) < 0
+func (r *replica) isObsolete(m *peerpb.ReplicationMembership) bool {
+	return m != nil && membership.GetGeneration(m).Compare(r.witnessed.Generation) < 0
 }
 
 func (r *replica) isFenced() bool { return r.witnessed.isPending || r.isObsolete(r.membership) }
 
 // mayLead reports whether a log of this replica's generation that ends at last may be a leader's.
 func (r *replica) mayLead(last raftlog.Position) bool {
-	return !r.isFenced() && !r.witnessed.IsAheadOf(getGeneration(r.getNewestMembership()), last)
+	return !r.isFenced() && !r.witnessed.IsAheadOf(membership.GetGeneration(r.getNewestMembership()), last)
 }
 
 // followWitness adopts the latest checkpoint, and reports whether the replica may go on.
 func (r *replica) followWitness() bool {
 	previous := r.witnessed.Generation
 	r.witnessed = r.group.witnessed.get()
-	if current := r.witnessed.Generation; current != previous && getGeneration(r.getNewestMembership()).Compare(current) < 0 {
+	if current := r.witnessed.Generation; current != previous && membership.GetGeneration(r.getNewestMembership()).Compare(current) < 0 {
 		// The restart ends a leadership and the reads, and an empty replica forgets its obsolete peers.
 		r.log.Warn("the registry knows a newer generation of the group", "generation", current.Number)
 		r.restart()
 		return false
 	}
-	if !r.recovery.IsVerified() && r.witnessed.provesRollback(r.group.config.Self, getGeneration(r.membership), r.last) {
+	if !r.recovery.IsVerified() && r.witnessed.provesRollback(r.group.config.Self, membership.GetGeneration(r.membership), r.last) {
 		r.rejoinAsLearner(recovery.RejoinRolledBack)
 		return false
 	}
 	if r.isLeader() && !r.mayLead(r.last) {
 		r.advanceTerm(max(r.term+1, r.witnessed.Committed.Term))
 	}
-	if r.witnessed.Generation == getGeneration(r.membership) {
+	if r.witnessed.Generation == membership.GetGeneration(r.membership) {
 		// Nothing that a leader commits below the fence can be confirmed.
 		r.advanceTerm(r.witnessed.FenceTerm)
 	}
@@ -209,7 +187,7 @@ func (r *replica) viewWitness() *recovery.ExternalWitness {
 	}
 	return &recovery.ExternalWitness{
 		Term: max(r.witnessed.Committed.Term, r.witnessed.FenceTerm), RecordedFenceTerm: r.witnessed.recordedFenceTerm,
-		CoversEveryAnswer: getFormat(r.getNewestMembership()) >= confirmingFormat,
+		CoversEveryAnswer: membership.GetFormat(r.getNewestMembership()) >= membership.ConfirmingFormat,
 		JoiningVoterCount: r.countJoiningVoters(), KnowsRecordedMembership: r.knowsRecordedMembership(),
 	}
 }
@@ -217,7 +195,7 @@ func (r *replica) viewWitness() *recovery.ExternalWitness {
 // countJoiningVoters returns how many of the roster's voters have no vote in the newest membership.
 func (r *replica) countJoiningVoters() (joiningCount int) {
 	desired, _ := r.group.getDesiredMembers()
-	voters := listVoterIdentities(r.getNewestMembership(), 0)
+	voters := membership.ListVoterIdentities(r.getNewestMembership(), 0)
 	for _, member := range desired {
 		if !member.NonVoting && !slices.Contains(voters, member.Identity) {
 			joiningCount++

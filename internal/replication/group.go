@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,25 +16,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-// StateMachine is the replicated application. Its methods are never called
-// concurrently, and must not wait for Propose or WaitReadIndex. Keys that start
-// with "\xff\xff" are reserved, and a key with its value is at most MaxCommandSize.
-type StateMachine interface {
-	// Load rebuilds memory from the stored state: in Open, after a snapshot, and after
-	// a repair, whose state may be older or empty. state is valid only during the call.
-	Load(state pebble.Reader) error
-	// Apply executes a committed command deterministically on an indexed batch.
-	// It may retain command but not modify it. It must return the error of any read of
-	// batch. Damage starts a repair, and any other error stops the node.
-	Apply(batch *pebble.Batch, index uint64, command []byte) (result []byte, err error)
-	// Committed reports that everything up to index is visible through View.
-	Committed(index uint64)
-}
 
 // Mesh is the part of *transport.Mesh that a Group uses.
 type Mesh interface {
@@ -45,12 +34,6 @@ type Mesh interface {
 	IsConnected(peer network.Identity) bool
 	IsRaftLaneStalled(peer network.Identity) bool
 	GetWireLevel(peer network.Identity) int
-}
-
-// Member is a node that should hold a replica.
-type Member struct {
-	Identity  network.Identity
-	NonVoting bool
 }
 
 // Config describes the one Group of a node.
@@ -117,8 +100,8 @@ type Group struct {
 	log     *slog.Logger
 	metrics *metrics
 
-	store    *store
-	repairer *repairer
+	store    *store.Store
+	repairer *transfer.Repairer
 	// openDamage is what Open has found, for Run to repair.
 	openDamage error
 	// isOpenPending is set if Run has to open the files.
@@ -151,7 +134,7 @@ type Group struct {
 	status  Status
 	route   route
 	desired []Member
-	// rosterVersion is the version of desired.
+	// RosterVersion is the version of desired.
 	rosterVersion uint64
 	memberships   knownMemberships
 	// isSeekingData is true while the replica is empty and sees no leader.
@@ -178,9 +161,10 @@ type Group struct {
 func Open(config Config) (*Group, error) { return openWithLimits(config, defaultLimits) }
 
 func openWithLimits(config Config, limits limits) (*Group, error) {
-	if err := checkMembers(config.InitialMembers); err != nil {
+	if err := membership.CheckMembers(config.InitialMembers); err != nil {
 		return nil, fmt.Errorf("open %s replica: InitialMembers: %w", config.Name, err)
 	}
+	config.History = cmp.Or[History](config.History, store.NoHistory{})
 	g := &Group{
 		config:    config,
 		limits:    limits,
@@ -194,13 +178,19 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 		changed:   make(chan struct{}),
 	}
 	g.metrics = newMetrics(g)
-	g.store = newStore(&config, limits.segmentSize, g.log, g.metrics)
-	g.repairer = newRepairer(&config, g, g.store, limits.snapshotChunkSize)
+	g.store = store.New(store.Config{
+		Directory: config.Directory, Machine: config.Machine, History: config.History, SegmentSize: limits.segmentSize,
+		Log: g.log, Repairs: g.metrics.repairs, Rejoins: g.metrics.rejoins,
+	})
+	g.repairer = transfer.NewRepairer(transfer.RepairerConfig{
+		Store: g.store, Machine: config.Machine, Group: repairerGroup{g}, Mesh: config.Mesh, Self: config.Self,
+		ChunkSize: limits.snapshotChunkSize, MaxFormat: config.MaxFormat, Log: g.log, ScrubbedBytes: g.metrics.scrubbedBytes,
+	})
 	g.oldVersionWarning.Interval = time.Minute
-	if err := g.store.openAndLoad(maxCheckedFileSize); isDamage(err) {
+	if err := g.store.Open(); store.IsDamage(err) {
 		g.openDamage = err
 	} else if err != nil && config.RetriesOpen {
-		g.log.Warn("cannot open the replica's files yet", "error", errors.Join(err, g.store.closeFiles()))
+		g.log.Warn("cannot open the replica's files yet", "error", errors.Join(err, g.store.CloseFiles()))
 		g.isOpenPending = true
 	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s replica: %w", config.Name, err), g.Close())
@@ -225,7 +215,7 @@ func (g *Group) Run(ctx context.Context) error {
 	defer close(g.stopped)
 	if g.isOpenPending {
 		// The loop handles any error like one of a running replica.
-		if g.openDamage = g.store.openAndLoad(maxCheckedFileSize); ctx.Err() != nil {
+		if g.openDamage = g.store.Open(); ctx.Err() != nil {
 			return nil
 		}
 	}
@@ -235,15 +225,14 @@ func (g *Group) Run(ctx context.Context) error {
 			g.publishStarting()
 			err = g.runReplica(ctx)
 		}
-		var restart *restartError
+		var restart *store.RestartError
 		if errors.As(err, &restart) {
-			err = g.store.prepareRestart(restart)
+			err = g.store.PrepareRestart(restart)
 		}
-		if isDamage(err) {
-			g.publishStatus(Status{Waiting: waitingForCopies}, route{})
-			err = g.repairer.repairStore(ctx, err)
+		if store.IsDamage(err) {
+			err = g.repairer.RepairStore(ctx, err)
 		}
-		if errors.Is(err, errShutdown) {
+		if errors.Is(err, errShutdown) || errors.Is(err, transfer.ErrStopped) {
 			return nil
 		}
 		if err != nil {
@@ -253,22 +242,19 @@ func (g *Group) Run(ctx context.Context) error {
 }
 
 // Close closes the files after Run has returned. It waits for calls of View.
-func (g *Group) Close() error {
-	defer g.store.cache.Unref()
-	return g.store.closeFiles()
-}
+func (g *Group) Close() error { return g.store.Close() }
 
 // View calls read with a consistent snapshot of the applied state, which may
 // lag the leader's; see WaitReadIndex. read must close its iterators.
 func (g *Group) View(read func(state pebble.Reader) error) error {
-	return g.store.viewState(read)
+	return g.store.ViewState(read)
 }
 
 // ComputeStateHash returns the SHA-256 of the state at an applied index. It is
 // equal on all replicas at that index, and reads the whole state.
 func (g *Group) ComputeStateHash() (index uint64, hash network.Hash, err error) {
 	err = g.View(func(state pebble.Reader) error {
-		index, hash, err = computeStateHash(state)
+		index, hash, err = store.ComputeStateHash(state)
 		return err
 	})
 	return index, hash, err
@@ -292,9 +278,9 @@ func (g *Group) Subscribe() <-chan struct{} { return g.subscribers.Subscribe() }
 // SetMembers sets the desired membership, which is InitialMembers until then.
 // Every node calls it with its newest roster, first before Run. The leader
 // converges to its own value, one safe change at a time, unless the group has
-// already followed a higher rosterVersion.
+// already followed a higher RosterVersion.
 func (g *Group) SetMembers(rosterVersion uint64, members []Member) {
-	if err := checkMembers(members); err != nil {
+	if err := membership.CheckMembers(members); err != nil {
 		g.log.Error("ignoring desired membership", "error", err)
 		return
 	}
@@ -330,7 +316,7 @@ func (g *Group) getDesiredMembers() (members []Member, rosterVersion uint64) {
 }
 
 func (g *Group) publishStarting() {
-	g.publishStatus(Status{AppliedIndex: g.store.readApplied().GetIndex(), Waiting: "starting"}, route{})
+	g.publishStatus(Status{AppliedIndex: g.store.ReadApplied().GetIndex(), Waiting: "starting"}, route{})
 }
 
 func (g *Group) publishStatus(status Status, route route) {
@@ -348,24 +334,4 @@ func (g *Group) publishStatus(status Status, route route) {
 		return
 	}
 	g.subscribers.Notify()
-}
-
-func checkMembers(members []Member) error {
-	if !slices.ContainsFunc(members, func(member Member) bool { return !member.NonVoting }) {
-		return errors.New("no voting member")
-	}
-	for index, member := range members {
-		if _, isDuplicate := findMember(members[:index], member.Identity); isDuplicate {
-			return fmt.Errorf("identity %s appears twice", member.Identity)
-		}
-	}
-	return nil
-}
-
-func findMember(members []Member, identity network.Identity) (Member, bool) {
-	index := slices.IndexFunc(members, func(member Member) bool { return member.Identity == identity })
-	if index < 0 {
-		return Member{}, false
-	}
-	return members[index], true
 }

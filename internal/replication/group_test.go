@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -138,23 +140,23 @@ func TestMembershipFollowsSetMembers(t *testing.T) {
 			c.WaitUntil("exactly the desired members", func() bool {
 				var applied *peerpb.ReplicationAppliedState
 				err := c.getGroup(kept[0]).View(func(state pebble.Reader) (err error) {
-					applied, err = readAppliedState(state)
+					applied, err = store.ReadAppliedState(state)
 					return err
 				})
 				actual := applied.GetMembership().GetMembers()
 				return err == nil && len(actual) == len(members) && !slices.ContainsFunc(actual, func(member *peerpb.ReplicationMember) bool {
-					return !slices.Contains(members, Member{getIdentity(member), !member.GetIsVoter()})
+					return !slices.Contains(members, Member{membership.GetIdentity(member), !member.GetIsVoter()})
 				})
 			})
 			c.checkConverged()
 		}
 		// Replace the leader, and add a non-voting replica.
-		requireMembers(append(listMembers(kept[0], kept[1], 3), Member{getTestIdentity(4), true}))
+		requireMembers(append(listMembers(kept[0], kept[1], 3), Member{Identity: getTestIdentity(4), NonVoting: true}))
 		c.kill(leader, 4)
 		c.start(4)
 		c.checkConverged()
 		// Exchange the roles of two nodes, then remove the non-voting one.
-		requireMembers(append(listMembers(kept[0], kept[1], 4), Member{getTestIdentity(3), true}))
+		requireMembers(append(listMembers(kept[0], kept[1], 4), Member{Identity: getTestIdentity(3), NonVoting: true}))
 		requireMembers(listMembers(kept[0], kept[1], 4))
 		// Replace a voter that is down by the node that was removed first.
 		c.kill(4)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -14,7 +15,7 @@ import (
 
 func (g *Group) registerRepairHandlers() {
 	g.config.Mesh.HandleCall(transport.KindApplyCommitted, g.handleApplyCommitted)
-	for kind, handler := range g.repairer.handlers {
+	for kind, handler := range g.repairer.ListHandlers() {
 		g.config.Mesh.HandleCall(kind, func(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
 			if err := g.CheckMember(from); err != nil {
 				return nil, err
@@ -25,7 +26,7 @@ func (g *Group) registerRepairHandlers() {
 }
 
 // HasUnappliedEntries reports whether the Raft log, or what is left of it, goes beyond the applied state.
-func (g *Group) HasUnappliedEntries() bool { return g.store.hasUnappliedEntries() }
+func (g *Group) HasUnappliedEntries() bool { return g.store.HasUnappliedEntries() }
 
 // ListReplicas returns every node that may hold a replica, this one first.
 func (g *Group) ListReplicas() []network.Identity {
@@ -40,17 +41,31 @@ func (g *Group) ListReplicas() []network.Identity {
 	for _, member := range g.desired {
 		addSource(member.Identity)
 	}
-	for _, membership := range g.memberships {
-		for _, member := range membership.GetMembers() {
-			addSource(getIdentity(member))
+	for _, m := range g.memberships {
+		for _, member := range m.GetMembers() {
+			addSource(membership.GetIdentity(member))
 		}
 	}
 	return sources
 }
 
-// observeVoters reports whether a majority of the voters runs under its Raft IDs, and whether all other voters
-// run at all. A replica sends no status while it repairs its files, so two cannot count on each other.
-func (g *Group) observeVoters(ctx context.Context) (hasMajority, areAllUp bool) {
+// repairerGroup is a Group as its repairer sees it.
+type repairerGroup struct{ *Group }
+
+func (g repairerGroup) SetWaiting(reason string) { g.publishStatus(Status{Waiting: reason}, route{}) }
+
+func (g repairerGroup) GetRoster() membership.Roster {
+	members, version := g.getDesiredMembers()
+	return membership.Roster{Version: version, Members: members}
+}
+
+func (g repairerGroup) GetProgress() (appliedIndex uint64, isCurrent bool) {
+	status := g.GetStatus()
+	return status.AppliedIndex, status.CaughtUp && status.Leader != network.Identity{}
+}
+
+// ObserveVoters reads the inbox while no replica does. A replica sends no status while it repairs its files, so two cannot count on each other.
+func (g repairerGroup) ObserveVoters(ctx context.Context) (hasMajority, areAllUp bool) {
 	for range len(g.inbox) {
 		<-g.inbox
 	}
@@ -62,8 +77,8 @@ func (g *Group) observeVoters(ctx context.Context) (hasMajority, areAllUp bool) 
 		case <-ctx.Done():
 			return false, false
 		case <-timeout:
-			voters := listVoters(newest)
-			voterCount, identities := len(voters), listVoterIdentities(newest, 0)
+			voters := membership.ListVoters(newest)
+			voterCount, identities := len(voters), membership.ListVoterIdentities(newest, 0)
 			if newest == nil {
 				identities = g.listExpectedVoters()
 			}
@@ -83,7 +98,7 @@ func (g *Group) observeVoters(ctx context.Context) (hasMajority, areAllUp bool) 
 
 // listExpectedVoters returns the voters of the stored state and the desired ones. It may repeat an identity.
 func (g *Group) listExpectedVoters() []network.Identity {
-	voters := listVoterIdentities(g.store.readApplied().GetMembership(), 0)
+	voters := membership.ListVoterIdentities(g.store.ReadApplied().GetMembership(), 0)
 	desired, _ := g.getDesiredMembers()
 	for _, member := range desired {
 		if !member.NonVoting {
@@ -95,7 +110,23 @@ func (g *Group) listExpectedVoters() []network.Identity {
 
 func (r *replica) isAnyStateUnchecked() bool {
 	return slices.ContainsFunc(r.membership.GetMembers(), func(member *peerpb.ReplicationMember) bool {
-		p := r.peers.FindByIdentity(getIdentity(member))
-		return !r.group.repairer.isStateChecked.Load() || p != nil && p.Status.GetIsCheckingState()
+		p := r.peers.FindByIdentity(membership.GetIdentity(member))
+		return !r.group.repairer.IsStateChecked() || p != nil && p.Status.GetIsCheckingState()
 	})
+}
+
+// NeedsSalvage is transfer.Repairer.NeedsSalvage.
+func (g *Group) NeedsSalvage() bool { return g.repairer.NeedsSalvage() }
+
+// Salvage is transfer.Repairer.Salvage.
+func (g *Group) Salvage(ctx context.Context, salvage StateSalvage, ignoreUnreachable bool) error {
+	return g.repairer.Salvage(ctx, salvage, ignoreUnreachable)
+}
+
+// IsLogUnreadable is transfer.Repairer.IsLogUnreadable.
+func (g *Group) IsLogUnreadable() bool { return g.repairer.IsLogUnreadable() }
+
+// DiscardUnreadableLog is transfer.Repairer.DiscardUnreadableLog.
+func (g *Group) DiscardUnreadableLog(ctx context.Context) error {
+	return g.repairer.DiscardUnreadableLog(ctx)
 }

@@ -72,7 +72,7 @@ func TestDamageThatNoReplicaCanReadPastIsRepaired(t *testing.T) {
 				_, err := leader.Propose(c.t.Context(), []byte(smallCommand))
 				require.NoError(c.t, err)
 				for index := range 3 {
-					c.getGroup(index).store.state.compactions.pause()
+					c.getGroup(index).store.GetState().PauseCompactions()
 				}
 				<-time.After(2 * flushInterval)
 				_, expectedHash, err := leader.ComputeStateHash()

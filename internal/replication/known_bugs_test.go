@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
@@ -74,7 +75,7 @@ func TestReplicasOfTheCurrentFormatThatStopAtDifferentIndexesCompleteEachOther(t
 	runStoppedCluster(t, 3, 1, func(c *cluster) {
 		c.configure = func(_ int, config *Config) { config.MaxFormat = CurrentFormat }
 		c.damageAtDifferentIndexes([2][]string{{"r40=1"}, {"r41=1"}})
-		<-time.After(lossTimeout / 2)
+		<-time.After(transfer.LossTimeout / 2)
 		require.Zero(c.t, c.countRejoins(0, 1, 2), "the replicas must keep their files")
 		hasLeader := slices.ContainsFunc(c.listDesired(), func(index int) bool { return c.getStatus(index).IsLeader })
 		knownbug.ExpectFailure(c.t, "the replicas wait for good, although each record has an intact copy", func(t require.TestingT) {

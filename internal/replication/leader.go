@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 )
 
@@ -69,12 +70,12 @@ func (r *replica) getProgress() map[uint64]tracker.Progress {
 
 // isEligibleSuccessor reports whether p, which may be nil, can lead and will remain a voter.
 func (r *replica) isEligibleSuccessor(p *peertable.Peer) bool {
-	if !r.peers.IsLive(p) || !p.Status.GetCanCampaign() || !isVoter(r.membership, p.Status.GetRaftId()) ||
+	if !r.peers.IsLive(p) || !p.Status.GetCanCampaign() || !membership.IsVoter(r.membership, p.Status.GetRaftId()) ||
 		r.hasLossyLinks(p.Status.GetRaftId()) {
 		return false
 	}
 	desired, _ := r.group.getDesiredMembers()
-	member, isDesired := findMember(desired, p.Identity)
+	member, isDesired := membership.FindMember(desired, p.Identity)
 	return isDesired && !member.NonVoting
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 )
 
 // lifecycle joins a replica's loop and its workers: a failure of any of them stops all.
@@ -36,11 +38,11 @@ func (l *lifecycle) startWorker(work func() error) {
 }
 
 // watchState stops the replica if state fails before it is closed.
-func (l *lifecycle) watchState(state *stateDatabase) {
+func (l *lifecycle) watchState(state *store.State) {
 	l.startWorker(func() error {
 		select {
-		case <-state.failure.Done():
-			if err := context.Cause(state.failure); !errors.Is(err, errReplaced) {
+		case <-state.WatchFailure().Done():
+			if err := state.GetFailure(); !errors.Is(err, store.ErrReplaced) {
 				return err
 			}
 		case <-l.ctx.Done():

@@ -25,11 +25,6 @@ const (
 	// In flight to each follower: 200 MB/s at a round trip of 80 ms.
 	maxInflightBytes    = 16 << 20
 	maxInflightMessages = 4096
-
-	memTableSize     = 16 << 20
-	maxMemTableBytes = 5 * memTableSize
-	// Pebble charges its memtables to the block cache.
-	blockCacheSize = maxMemTableBytes + 16<<20
 )
 
 // Timing.
@@ -51,8 +46,7 @@ const (
 
 	maintenanceInterval = 250 * time.Millisecond
 	// Bounds the replay after a crash.
-	flushInterval        = 10 * time.Second
-	snapshotChunkTimeout = time.Minute
+	flushInterval = 10 * time.Second
 	// A transfer is cancelled when its receiver has sent no status for this long.
 	snapshotPeerTimeout = 10 * time.Second
 )

@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 )
 
 // listMachine appends each command to a list and returns its position there.
@@ -32,3 +35,13 @@ func (m *listMachine) Apply(batch *pebble.Batch, _ uint64, command []byte) ([]by
 }
 
 func (m *listMachine) Committed(uint64) {}
+
+// scanState visits the state machine's keys in order. It reads the reserved keys too, so that it finds damage in any block.
+func scanState(state pebble.Reader, visit func(key, value []byte) error) error {
+	return store.ScanRange(state, nil, nil, func(key, value []byte) (bool, error) {
+		if bytes.HasPrefix(key, []byte(store.ReservedPrefix)) {
+			return true, nil
+		}
+		return true, visit(key, value)
+	})
+}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 )
 
 const (
@@ -24,7 +26,7 @@ type maintainer struct {
 	group    *Group
 	log      *slog.Logger
 	raftLog  *raftlog.Log
-	receiver *snapshotReceiver
+	receiver *transfer.Receiver
 
 	appliedIndex, retainedIndex atomic.Uint64
 	// isLowOnSpace is written by runSpaceMonitor.
@@ -52,9 +54,9 @@ func (m *maintainer) run() error {
 		appliedIndex, compactionIndex, status := m.appliedIndex.Load(), m.findCompactionIndex(), g.GetStatus()
 		// A leader contacts the new Raft ID only after a majority has committed it, and
 		// that majority holds everything. The replacement may need the old files' space.
-		mayRemoveDamaged := g.store.hasQuarantine && (status.CaughtUp || m.isLowOnSpace.Load() && status.Leader != Status{}.Leader)
+		mayRemoveDamaged := g.store.HasQuarantine() && (status.CaughtUp || m.isLowOnSpace.Load() && status.Leader != Status{}.Leader)
 		if compactionIndex > flushedIndex || mayRemoveDamaged || appliedIndex > flushedIndex && time.Since(flushedAt) >= flushInterval {
-			if err := g.store.useState((*stateDatabase).flush); err != nil && !errors.Is(err, errReplaced) {
+			if err := g.store.UseState((*store.State).Flush); err != nil && !errors.Is(err, store.ErrReplaced) {
 				return err
 			}
 			flushedAt, flushedIndex = time.Now(), max(appliedIndex, compactionIndex)
@@ -64,18 +66,17 @@ func (m *maintainer) run() error {
 			return err
 		}
 		if mayRemoveDamaged {
-			if err := g.store.removeDirectories(g.store.getPath(), damagedPrefix); err != nil {
+			if err := g.store.RemoveQuarantine(); err != nil {
 				return fmt.Errorf("remove damaged files: %w", err)
 			}
-			g.store.hasQuarantine = false
 			m.log.Info("removed the damaged files", "is_caught_up", status.CaughtUp)
 		}
 		if appliedIndex > 0 {
-			if err := g.store.releaseSupersededFiles(); err != nil {
+			if err := g.store.ReleaseSupersededFiles(); err != nil {
 				return err
 			}
 		}
-		if err := m.receiver.maintainStaging(status); err != nil {
+		if err := m.receiver.MaintainStaging(status.AppliedIndex, status.CaughtUp); err != nil {
 			return err
 		}
 		g.metrics.logBytes.Set(float64(m.raftLog.GetSize()))
@@ -91,14 +92,14 @@ func (m *maintainer) findCompactionIndex() uint64 {
 		return 0
 	}
 	index, retainedIndex := m.raftLog.FindCompactionIndex(bytes, entries), m.retainedIndex.Load()
-	if m.group.store.isStateDamaged() {
+	if m.group.store.IsStateDamaged() {
 		retainedIndex = 0 // The log must continue the state that the repair fetches.
 	}
 	// A longer log would use up the reserve, so followers get a snapshot instead.
 	if retainedIndex < index && !m.isLowOnSpace.Load() {
 		factor := int64(minCatchUpFactor)
-		_ = m.group.store.useState(func(state *stateDatabase) error { // The state outlives the workers.
-			factor = max(factor, state.db.Metrics().Total().TablesSize/bytes)
+		_ = m.group.store.UseState(func(state *store.State) error { // The state outlives the workers.
+			factor = max(factor, state.GetMetrics().Total().TablesSize/bytes)
 			return nil
 		})
 		index = max(retainedIndex, m.raftLog.FindCompactionIndex(bytes*factor, min(entries*int(factor), maxCatchUpEntries)))

@@ -3,6 +3,7 @@ package replication
 import (
 	"sync/atomic"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
@@ -39,7 +40,7 @@ func (r *replica) requestMembershipConfirmation() (isConfirmed bool) {
 		return true
 	}
 	confirmed := witness.confirmed.Load()
-	if confirmed.Generation == getGeneration(r.membership) && confirmed.Committed.Term == r.term && confirmed.MembershipVersion == r.membership.GetVersion() {
+	if confirmed.Generation == membership.GetGeneration(r.membership) && confirmed.Committed.Term == r.term && confirmed.MembershipVersion == r.membership.GetVersion() {
 		return true
 	}
 	wakeup.Signal(witness.confirmationDue)
@@ -49,7 +50,7 @@ func (r *replica) requestMembershipConfirmation() (isConfirmed bool) {
 // knowsRecordedMembership reports whether no membership is more than one change ahead of those that this replica knows.
 func (r *replica) knowsRecordedMembership() bool {
 	newest := r.getNewestMembership()
-	if r.group.witnessed.membership.confirmationDue == nil || getFormat(newest) < membershipWitnessFormat || getGeneration(newest) != r.witnessed.Generation {
+	if r.group.witnessed.membership.confirmationDue == nil || membership.GetFormat(newest) < membershipWitnessFormat || membership.GetGeneration(newest) != r.witnessed.Generation {
 		return false
 	}
 	for _, membership := range r.listPossibleMemberships() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -62,7 +63,7 @@ func (g *Group) handleStatus(from network.Identity, payload []byte) {
 	status := &peerpb.ReplicationStatus{}
 	isSurveyOnly := g.checkSender(from) != nil
 	if (!isSurveyOnly || g.isSurveyedMember(from)) && proto.Unmarshal(payload, status) == nil && status.GetRaftId() != 0 && from != g.config.Self &&
-		isWellFormed(status.GetMembership()) && isWellFormed(status.GetPendingMembership()) {
+		membership.IsWellFormed(status.GetMembership()) && membership.IsWellFormed(status.GetPendingMembership()) {
 		g.enqueueEnvelope(envelope{from: from, status: status, isSurveyOnly: isSurveyOnly})
 	}
 }
@@ -85,7 +86,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	case p == nil:
 	default:
 		// Behind commands, heartbeats would look like a silent leader, and votes and acknowledgements would come late.
-		mesh.SendUrgent(p.Identity, transport.KindRaftMessage, marshalMessage(message))
+		mesh.SendUrgent(p.Identity, transport.KindRaftMessage, peerpb.MustMarshal(message))
 	}
 }
 
@@ -110,7 +111,7 @@ func (r *replica) receiveStatus(from network.Identity, status *peerpb.Replicatio
 		r.handleForeignPeer(p)
 		return
 	}
-	if isNewer(status.GetMembership(), r.peerMembership) {
+	if membership.IsNewer(status.GetMembership(), r.peerMembership) {
 		r.peerMembership = status.GetMembership()
 	}
 	r.handleLeaderStepDown(previous, status)
@@ -146,7 +147,7 @@ func (r *replica) listRecipients() map[network.Identity]bool {
 		recipients[member.Identity] = true
 	}
 	for _, member := range r.getNewestMembership().GetMembers() {
-		recipients[getIdentity(member)] = true
+		recipients[membership.GetIdentity(member)] = true
 	}
 	for _, voter := range r.listVotersAheadOfLog() {
 		recipients[voter] = true
@@ -192,7 +193,7 @@ func (r *replica) sendStatus(to network.Identity) {
 		LossyRaftIds:       r.election.ListLossyPeers(),
 		IsFetchingCommands: r.isFetchingCommands(),
 		IsDiskStalled:      r.isDiskStalled(),
-		IsCheckingState:    !r.group.repairer.isStateChecked.Load(),
+		IsCheckingState:    !r.group.repairer.IsStateChecked(),
 		MaxFormat:          r.group.config.MaxFormat,
 		Settings:           r.group.config.Settings,
 	}
@@ -207,7 +208,7 @@ func (r *replica) sendStatus(to network.Identity) {
 		status.MatchIndex = r.getProgress()[p.Status.GetRaftId()].Match
 		status.MatchTerm = r.getLeaderEntryTerm(status.MatchIndex)
 	}
-	r.group.config.Mesh.Send(to, transport.KindReplicaStatus, marshalMessage(status))
+	r.group.config.Mesh.Send(to, transport.KindReplicaStatus, peerpb.MustMarshal(status))
 }
 
 // getLeaderEntryTerm returns the term of a ready leader's entry, or 0 if the

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 )
 
 const promotedNode = 3
@@ -25,8 +26,8 @@ func (c *cluster) killDuringPromotion() (leader int, followers []int) {
 		message := &raftpb.Message{}
 		if kind == transport.KindRaftMessage && proto.Unmarshal(payload, message) == nil &&
 			slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool {
-				_, next := parseMembershipChange(entry)
-				return len(listVoters(next)) == 4
+				_, next := membership.ParseChange(entry)
+				return len(membership.ListVoters(next)) == 4
 			}) {
 			isProposed.Store(true)
 			return dropMessage

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 )
 
 // maxSuccessorLag bounds the age of a successor's log, because proposals wait while it catches up.
@@ -47,10 +48,10 @@ func (r *replica) computeEstimate() election.Estimate {
 	for _, p := range r.peers.ListLive() {
 		links = append(links, election.Link{
 			RoundTrip: p.GetRoundTrip(), ProposalRate: p.Status.GetProposalRate(),
-			IsVoter: isVoter(r.membership, p.Status.GetRaftId()),
+			IsVoter: membership.IsVoter(r.membership, p.Status.GetRaftId()),
 		})
 	}
-	return election.ComputeEstimate(links, len(listVoters(r.membership)))
+	return election.ComputeEstimate(links, len(membership.ListVoters(r.membership)))
 }
 
 // updatePlacement runs on every tick.

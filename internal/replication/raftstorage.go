@@ -3,7 +3,9 @@ package replication
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 )
 
 // raftStorage adapts the log to raft.Storage. Raft calls it on the loop.
@@ -14,7 +16,7 @@ type raftStorage struct {
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	metadata := s.replica.storage.metadata
-	return &raftpb.HardState{Term: &metadata.Term, Vote: &metadata.Vote, Commit: &metadata.Commit}, newConfState(s.replica.membership), nil
+	return &raftpb.HardState{Term: &metadata.Term, Vote: &metadata.Vote, Commit: &metadata.Commit}, membership.NewConfState(s.replica.membership), nil
 }
 
 func (s raftStorage) FirstIndex() (uint64, error) {
@@ -28,4 +30,6 @@ func (s raftStorage) LastIndex() (uint64, error) {
 }
 
 // Snapshot returns only a description. The transfer takes a newer snapshot.
-func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) { return newSnapshot(s.replica.applied), nil }
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return transfer.NewSnapshot(s.replica.applied), nil
+}

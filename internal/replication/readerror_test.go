@@ -12,6 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 )
 
 // failReads makes each node that starts from now on fail the reads for which shouldFail is true.
@@ -66,15 +69,15 @@ func TestTransientReadErrorsAtAStartDiscardNothing(t *testing.T) {
 			})
 		})
 	}
-	run("all files", 3*lossTimeout, func(string, int64) bool { return true })
-	run("the log", 3*lossTimeout, func(path string, _ int64) bool { return isLogFile(path) })
-	run("the state", 3*lossTimeout, func(path string, _ int64) bool { return !isLogFile(path) })
+	run("all files", 3*transfer.LossTimeout, func(string, int64) bool { return true })
+	run("the log", 3*transfer.LossTimeout, func(path string, _ int64) bool { return isLogFile(path) })
+	run("the state", 3*transfer.LossTimeout, func(path string, _ int64) bool { return !isLogFile(path) })
 	for limit := int64(1); limit < 64; limit += 6 {
 		run(fmt.Sprint("after read ", limit), time.Second, func(_ string, readCount int64) bool { return readCount > limit })
 		run(fmt.Sprint("until read ", limit), time.Second, func(_ string, readCount int64) bool { return readCount <= limit })
 	}
 	for period := int64(2); period < 6; period++ {
-		run(fmt.Sprint("one read in ", period), lossTimeout/2, func(_ string, readCount int64) bool { return readCount%period == 0 })
+		run(fmt.Sprint("one read in ", period), transfer.LossTimeout/2, func(_ string, readCount int64) bool { return readCount%period == 0 })
 	}
 }
 
@@ -101,19 +104,19 @@ func TestSoleSurvivorGivesUpADamagedEntry(t *testing.T) {
 		c.start(0)
 		require.True(c.t, c.surveyReplicas(1).IsPending)
 		c.WaitUntil("a new Raft ID", func() bool { return c.countRejoins(0) == 1 })
-		<-time.After(maxRepairDelay)
+		<-time.After(transfer.MaxRepairDelay)
 		require.Equal(c.t, getTestIdentity(0), c.surveyReplicas(1).Newest)
 	})
 }
 
-// The errors outlast lossTimeout, and only the newest segment of each log has the last commands.
+// The errors outlast LossTimeout, and only the newest segment of each log has the last commands.
 func TestLongReadErrorsAtTheEndOfEveryLogDiscardNothing(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		c.propose(c.waitHealthy(), 10)
 		<-time.After(2 * flushInterval)
 		c.propose(c.waitHealthy(), 100)
 		c.kill(0, 1, 2)
-		endsAt := time.Now().Add(3 * lossTimeout)
+		endsAt := time.Now().Add(3 * transfer.LossTimeout)
 		for index := range 3 {
 			segments := c.listFilesWithSuffix(index, ".segment")
 			require.Greater(c.t, len(segments), 1)
@@ -137,7 +140,7 @@ func TestUnreadableSegmentBeforeTheEndOfEveryLogIsRepaired(t *testing.T) {
 			c.failReads(func(path string, _ int64) bool { return path == segments[len(segments)-2-index] })
 			c.start(index)
 		}
-		<-time.After(2 * lossTimeout)
+		<-time.After(2 * transfer.LossTimeout)
 		c.checkConverged()
 		require.Zero(c.t, c.countRejoins(0, 1, 2))
 	})
@@ -169,7 +172,7 @@ func (c *cluster) startSurvivorWithUnreadableEnd(isFailing *atomic.Bool) (lastIn
 	isFailing.Store(true)
 	c.failReads(func(path string, _ int64) bool { return path == lastSegment && isFailing.Load() })
 	c.start(0)
-	<-time.After(3 * lossTimeout)
+	<-time.After(3 * transfer.LossTimeout)
 	require.Zero(c.t, c.countRejoins(0))
 	require.True(c.t, c.surveyReplicas(1).IsPending)
 	return lastIndex
@@ -199,7 +202,7 @@ func TestOperatorDiscardsAnUnreadableEndAndTheFilesStay(t *testing.T) {
 		c.waitHealthy()
 		c.WaitUntil("the removal of the damaged files", func() bool { return !c.hasDamagedFiles(0) })
 		kept := slices.DeleteFunc(listFiles(c.t, c.nodes[0].disk, "/data/replication"), func(path string) bool {
-			return !strings.Contains(path, supersededPrefix) || !strings.HasSuffix(path, ".segment")
+			return !strings.Contains(path, store.SupersededPrefix) || !strings.HasSuffix(path, ".segment")
 		})
 		require.Len(c.t, kept, segmentCount)
 	})

@@ -3,11 +3,13 @@ package replication
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -38,7 +40,7 @@ func (g *Group) Rebuild(ctx context.Context, generation Generation, commands [][
 		if err := check(r.surveyReplicas()); err != nil {
 			return err
 		}
-		r.stop(&restartError{change: func() error {
+		r.stop(&store.RestartError{Change: func() error {
 			err := g.storeRebuild(generation, commands)
 			stored <- err
 			return err
@@ -63,13 +65,13 @@ func (g *Group) RestartReplica() {
 	}
 }
 
-func (r *replica) restart() { r.stop(&restartError{change: func() error { return nil }}) }
+func (r *replica) restart() { r.stop(&store.RestartError{}) }
 
 // GetGeneration returns the generation of the applied state.
 func (g *Group) GetGeneration() Generation {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return getGeneration(g.memberships[0])
+	return membership.GetGeneration(g.memberships[0])
 }
 
 // IsRebuilding reports whether a rebuilt group still waits for a majority of the desired voters.
@@ -96,40 +98,20 @@ func (r *replica) refuseWhileRebuilding(batch []*request) []*request {
 	return accepted
 }
 
-// readRebuildBase returns the end of the part of the log that a rebuild keeps, and the membership that results from applying it.
-// Entries after maxIndex are kept only if they are known to be committed.
-func (s *storeFiles) readRebuildBase(maxIndex uint64) (lastIndex uint64, membership *peerpb.ReplicationMembership, err error) {
-	applied, err := readAppliedState(s.state.db)
-	membership = applied.GetMembership()
-	_, last := s.log.GetBounds()
-	last.Index = min(last.Index, max(applied.GetIndex(), s.log.GetMetadata().Commit, maxIndex))
-	for index := applied.GetIndex() + 1; index <= last.Index && err == nil; {
-		var entries []*raftpb.Entry
-		entries, err = s.log.Entries(index, last.Index+1, maxApplyBytes)
-		for _, entry := range entries {
-			if _, next := parseMembershipChange(entry); isSuccessor(membership, next) {
-				membership = next
-			}
-		}
-		index += uint64(len(entries))
-	}
-	return last.Index, membership, err
-}
-
 func (g *Group) storeRebuild(generation Generation, commands [][]byte) error {
-	_, last := g.store.log.GetBounds()
-	lastIndex, previous, err := g.store.readRebuildBase(last.Index)
-	maxIndex := g.termStarts.findLastUnreplacedIndex(getGeneration(previous), last)
+	_, last := g.store.GetLog().GetBounds()
+	lastIndex, previous, err := g.store.ReadRebuildBase(last.Index)
+	maxIndex := g.termStarts.findLastUnreplacedIndex(membership.GetGeneration(previous), last)
 	if g.config.RebuildsFromCommit {
 		maxIndex = 0
 	}
 	if maxIndex < last.Index {
-		lastIndex, previous, err = g.store.readRebuildBase(maxIndex)
+		lastIndex, previous, err = g.store.ReadRebuildBase(maxIndex)
 	}
 	if err != nil {
 		return fmt.Errorf("rebuild the group: %w", err)
 	}
-	metadata := g.store.log.GetMetadata()
+	metadata := g.store.GetLog().GetMetadata()
 	metadata.Term, metadata.Vote = max(metadata.Term, metadata.Horizon)+1, 0
 	var entries []*raftpb.Entry
 	appendEntry := func(kind raftpb.EntryType, data []byte) {
@@ -140,20 +122,20 @@ func (g *Group) storeRebuild(generation Generation, commands [][]byte) error {
 		)
 	}
 	desired, _ := g.getDesiredMembers()
-	membership := previous
+	m := previous
 	appendChange := func(change raftpb.ConfChangeType, member *peerpb.ReplicationMember) {
-		membership = newSuccessor(membership, change, member)
-		membership.GroupId, membership.Generation, membership.Format = generation.GroupID, generation.Number, g.config.MaxFormat
-		membership.IsRebuilding = !hasDesiredMajority(membership, desired)
-		appendEntry(raftpb.EntryConfChange, marshalMessage(newConfChange(change, member, membership)))
+		m = membership.NewSuccessor(m, change, member)
+		m.GroupId, m.Generation, m.Format = generation.GroupID, generation.Number, g.config.MaxFormat
+		m.IsRebuilding = !membership.HasDesiredMajority(m, desired)
+		appendEntry(raftpb.EntryConfChange, peerpb.MustMarshal(membership.NewConfChange(change, member, m)))
 	}
 	// Raft ignores the addition of a voter that it has.
 	appendChange(raftpb.ConfChangeAddNode, &peerpb.ReplicationMember{RaftId: metadata.RaftID, Identity: g.config.Self[:]})
 	for _, member := range previous.GetMembers() {
-		_, isDesired := findMember(desired, getIdentity(member))
+		_, isDesired := membership.FindMember(desired, membership.GetIdentity(member))
 		switch {
 		case member.GetRaftId() == metadata.RaftID:
-		case isDesired || getIdentity(member) == g.config.Self:
+		case isDesired || membership.GetIdentity(member) == g.config.Self:
 			appendChange(raftpb.ConfChangeRemoveNode, member)
 		default:
 			// It cannot join again, and may hold the only copy of some history.
@@ -163,16 +145,7 @@ func (g *Group) storeRebuild(generation Generation, commands [][]byte) error {
 	for _, command := range commands {
 		appendEntry(raftpb.EntryNormal, command)
 	}
-	if err := g.store.markDirectory(g.config.MaxFormat); err != nil {
-		return err
-	}
-	g.store.isTrusted = true
-	return g.store.log.Append(metadata, entries)
-}
-
-func hasDesiredMajority(membership *peerpb.ReplicationMembership, desired []Member) bool {
-	voters := listVoterIdentities(membership, 0)
-	return isDesiredMajority(desired, func(identity network.Identity) bool { return slices.Contains(voters, identity) })
+	return g.store.WriteRebuild(g.config.MaxFormat, metadata, entries)
 }
 
 // isForeign reports whether a peer with membership, which may be nil, has another history than this replica may join.
@@ -185,22 +158,22 @@ func (r *replica) isForeign(membership *peerpb.ReplicationMembership) bool {
 
 // handleForeignPeer lets only a leader end this replica, so a stray disk with a high generation cannot take its files.
 func (r *replica) handleForeignPeer(p *peertable.Peer) {
-	own := getGeneration(r.membership)
+	own := membership.GetGeneration(r.membership)
 	isSuperseding := getPeerGeneration(p).Compare(own) > 0 || r.hasRestoredMajority(getPeerGeneration(p))
 	if isSuperseding && p.ClaimsLeadership() && !r.witnessed.isPending && !r.isObsolete(p.Status.GetMembership()) {
-		source := &supersedingLeader{identity: p.Identity, generation: getPeerGeneration(p), replacedGeneration: own}
-		r.stop(&restartError{change: func() error { return r.group.store.replaceSupersededFiles(source) }})
+		source := &recovery.SupersedingLeader{Identity: p.Identity, Generation: getPeerGeneration(p), ReplacedGeneration: own}
+		r.stop(&store.RestartError{Change: func() error { return r.group.store.ReplaceSupersededFiles(source) }})
 	}
 }
 
 // hasRestoredMajority reports whether a majority of the voters has returned to an earlier generation, so that this replica's can elect
 // no leader again. Only an optional witness lets such a majority go on, and it has supplied all that the later generation acknowledged.
 func (r *replica) hasRestoredMajority(earlier Generation) bool {
-	if r.group.witnessed.optional.Load() == nil || r.leaderID != 0 || earlier.Compare(getGeneration(r.membership)) >= 0 {
+	if r.group.witnessed.optional.Load() == nil || r.leaderID != 0 || earlier.Compare(membership.GetGeneration(r.membership)) >= 0 {
 		return false
 	}
 	desired, _ := r.group.getDesiredMembers()
-	return isDesiredMajority(desired, func(identity network.Identity) bool {
+	return membership.IsDesiredMajority(desired, func(identity network.Identity) bool {
 		p := r.peers.FindForeign(identity)
 		return r.peers.IsLive(p) && getPeerGeneration(p) == earlier
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -139,9 +140,9 @@ func TestReplicaThatReturnsAfterRebuildKeepsItsFilesAndJoins(t *testing.T) {
 		require.Contains(c.t, list, rebuildCommand)
 		require.NotContains(c.t, list, lost)
 		<-time.After(time.Minute)
-		names, err := c.nodes[1].disk.List(c.getGroup(1).store.getPath())
+		names, err := c.nodes[1].disk.List("/data/replication")
 		require.NoError(c.t, err)
-		require.True(c.t, slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, supersededPrefix) }))
+		require.True(c.t, slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, store.SupersededPrefix) }))
 	})
 }
 
@@ -199,7 +200,7 @@ func TestSurvivorKeepsItsReplicaIfTheSourceIsLostBeforeTheSnapshot(t *testing.T)
 
 // scarceHistory is held by a majority only once isHeld is set.
 type scarceHistory struct {
-	noHistory
+	store.NoHistory
 	isHeld *atomic.Bool
 }
 

@@ -3,6 +3,8 @@ package replication
 import (
 	"bytes"
 	"errors"
+	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -39,7 +42,7 @@ func TestPowerLossAtEveryWriteOfTransfer(t *testing.T) {
 					c.proposeCommand(addRoundCommand)
 					c.start(c.receiver)
 					c.checkEqualStates()
-					if c.countRejoins(c.receiver)+c.countRepairs(repairStateFromPeers, c.receiver)+c.countRepairs(repairLogFromPeers, c.receiver) != 0 {
+					if c.countRejoins(c.receiver)+c.countRepairs(store.RepairStateFromPeers, c.receiver)+c.countRepairs(store.RepairLogFromPeers, c.receiver) != 0 {
 						c.t.Fatalf("power loss %d was taken for damage", number)
 					}
 				}
@@ -113,7 +116,7 @@ func TestFailedStagingFlushStopsNode(t *testing.T) {
 		c.wipe(c.receiver)
 		node := c.nodes[c.receiver]
 		node.disk.SetHook(func(operation errorfs.Op) error {
-			if strings.Contains(operation.Path, getStateName(2)) && strings.HasSuffix(operation.Path, ".sst") {
+			if strings.Contains(operation.Path, "state-2") && strings.HasSuffix(operation.Path, ".sst") {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -137,10 +140,11 @@ func TestTransferStartsOverFromAnUnexpectedCursor(t *testing.T) {
 		c.start(c.receiver)
 		c.WaitUntil("progress", func() bool { return c.receivedBytes.Load() > c.stateBytes/4 })
 		receiver := c.getGroup(c.receiver).getReplica().receiver
-		receiver.lock <- struct{}{}
-		err := receiver.deleteStaging()
-		<-receiver.lock
-		require.NoError(c.t, err)
+		c.WaitUntil("the deletion", func() bool {
+			require.NoError(c.t, receiver.MaintainStaging(math.MaxUint64, true))
+			_, err := c.nodes[c.receiver].disk.Stat("/data/replication/current/state-2")
+			return errors.Is(err, fs.ErrNotExist)
+		})
 		c.checkEqualStates()
 		require.Less(c.t, c.receivedBytes.Load(), 7*c.stateBytes/4)
 	})
@@ -151,14 +155,14 @@ func TestStagingDatabaseIsDeletedOnceOvertaken(t *testing.T) {
 		hasStaging := func() bool {
 			names, err := c.nodes[c.receiver].disk.List("/data/replication/current")
 			require.NoError(c.t, err)
-			return slices.Contains(names, getStateName(2))
+			return slices.Contains(names, "state-2")
 		}
-		cursor := &snapshotCursor{SourceIndex: c.getStatus(c.receiver).AppliedIndex + 1}
+		cursor := &peerpb.ReplicationSnapshotCursor{SourceIndex: c.getStatus(c.receiver).AppliedIndex + 1}
 		chunk := &peerpb.ReplicationSnapshotChunk{
-			LeaderTerm: 1, Base: &snapshotCursor{}, Applied: &peerpb.ReplicationAppliedState{Cursor: cursor},
+			LeaderTerm: 1, Base: &peerpb.ReplicationSnapshotCursor{}, Applied: &peerpb.ReplicationAppliedState{Cursor: cursor},
 		}
 		sender := getTestIdentity(c.listOthers(c.receiver)[0])
-		_, err := c.getGroup(c.receiver).handleSnapshotChunk(c.t.Context(), sender, marshalMessage(chunk))
+		_, err := c.getGroup(c.receiver).handleSnapshotChunk(c.t.Context(), sender, peerpb.MustMarshal(chunk))
 		require.NoError(c.t, err)
 		require.True(c.t, hasStaging())
 		c.proposeCommands(addRoundCommand, 1)

@@ -9,8 +9,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -61,7 +63,7 @@ func (r *replica) advanceRecovery() {
 func (r *replica) rejoinAsLearner(reason recovery.RejoinReason) {
 	r.log.Warn("rejoining as a learner under a new Raft ID", "reason", reason, "last_index", r.last.Index)
 	r.group.metrics.rejoins.WithLabelValues(string(reason)).Inc()
-	r.stop(&restartError{})
+	r.stop(&store.RestartError{Change: r.group.store.RenewRaftID})
 }
 
 func (r *replica) buildRecoveryView() recovery.View {
@@ -71,11 +73,11 @@ func (r *replica) buildRecoveryView() recovery.View {
 	}
 	desired, _ := r.group.getDesiredMembers()
 	view.HasSilentJoiningVoter = !view.HasLeader && slices.ContainsFunc(desired, r.isSilentJoiningVoter)
-	for _, membership := range r.listPossibleMemberships() {
+	for _, m := range r.listPossibleMemberships() {
 		var voters []recovery.Voter
-		for _, voter := range listVoters(membership) {
-			isGone := r.isSuperseded(voter) || r.isLost(getIdentity(voter))
-			isLeaving := !slices.Contains(desired, Member{Identity: getIdentity(voter)})
+		for _, voter := range membership.ListVoters(m) {
+			isGone := r.isSuperseded(voter) || r.isLost(membership.GetIdentity(voter))
+			isLeaving := !slices.Contains(desired, Member{Identity: membership.GetIdentity(voter)})
 			voters = append(voters, recovery.Voter{RaftID: voter.GetRaftId(), IsGone: isGone, IsLeaving: isLeaving})
 		}
 		view.Memberships = append(view.Memberships, voters)
@@ -85,7 +87,7 @@ func (r *replica) buildRecoveryView() recovery.View {
 		view.Peers = append(view.Peers, recovery.Peer{
 			RaftID: status.GetRaftId(), Term: status.GetTerm(), DurableTerm: status.GetDurableTerm(),
 			Horizon: status.GetHorizon(), Last: p.GetLast(), IsVerified: status.GetIsVerified(),
-			KnowsPromotion: isVoter(status.GetMembership(), status.GetRaftId()), ClaimsLeadership: p.ClaimsLeadership(),
+			KnowsPromotion: membership.IsVoter(status.GetMembership(), status.GetRaftId()), ClaimsLeadership: p.ClaimsLeadership(),
 			IsDiskStalled: status.GetIsDiskStalled(),
 			FenceTerm:     status.GetFenceTerm(), FenceAge: p.GetFenceAge(), Leader: r.readLeaderReport(status),
 		})
@@ -94,7 +96,7 @@ func (r *replica) buildRecoveryView() recovery.View {
 }
 
 func (r *replica) isSilentJoiningVoter(member Member) bool {
-	return !member.NonVoting && !slices.Contains(listVoterIdentities(r.getNewestMembership(), 0), member.Identity) &&
+	return !member.NonVoting && !slices.Contains(membership.ListVoterIdentities(r.getNewestMembership(), 0), member.Identity) &&
 		r.listRunningReplicas()[member.Identity] == nil && !r.isLost(member.Identity)
 }
 
@@ -114,7 +116,7 @@ func (r *replica) readLeaderReport(status *peerpb.ReplicationStatus) *recovery.L
 	if status.GetCommitIndex() == 0 {
 		return nil
 	}
-	isMember := findReplica(status.GetMembership(), r.id) != nil || findReplica(status.GetPendingMembership(), r.id) != nil
+	isMember := membership.FindReplica(status.GetMembership(), r.id) != nil || membership.FindReplica(status.GetPendingMembership(), r.id) != nil
 	// A compacted entry, here or at the leader, has no term to compare.
 	term, err := r.raftLog.Term(status.GetMatchIndex())
 	hasOtherTerm := err == nil && status.GetMatchTerm() != 0 && term != status.GetMatchTerm()
@@ -126,7 +128,7 @@ func (r *replica) readLeaderReport(status *peerpb.ReplicationStatus) *recovery.L
 }
 
 func (r *replica) updateCaughtUp() {
-	if r.isCaughtUp || !r.recovery.IsVerified() || findReplica(r.applied.GetMembership(), r.id) == nil {
+	if r.isCaughtUp || !r.recovery.IsVerified() || membership.FindReplica(r.applied.GetMembership(), r.id) == nil {
 		return
 	}
 	r.isCaughtUp = r.isLeaderReady() || r.recovery.HasCaughtUp(r.applied.GetIndex())
@@ -137,7 +139,7 @@ func (r *replica) declareLost(identity network.Identity) error {
 	case identity == r.group.config.Self || r.peers.IsRunning(identity):
 		return fmt.Errorf("declare %s lost: the node is running", identity)
 	case slices.Contains(r.listAwaitedJoiningVoters(), identity):
-	case !slices.ContainsFunc(r.listPossibleMemberships(), func(m *peerpb.ReplicationMembership) bool { return hasIdentity(m, identity) }):
+	case !slices.ContainsFunc(r.listPossibleMemberships(), func(m *peerpb.ReplicationMembership) bool { return membership.HasIdentity(m, identity) }):
 		return fmt.Errorf("declare %s lost: not a member of the %s group", identity, r.group.config.Name)
 	}
 	r.log.Warn("peer is declared lost", "peer", identity)
@@ -146,7 +148,7 @@ func (r *replica) declareLost(identity network.Identity) error {
 	return nil
 }
 
-// isLost reports whether identity is unreachable and declared lost at any node.
+// IsLost reports whether identity is unreachable and declared lost at any node.
 func (r *replica) isLost(identity network.Identity) bool {
 	return identity != r.group.config.Self && r.peers.IsLost(identity)
 }

@@ -27,7 +27,7 @@ func runWithAndWithoutRecovery(t *testing.T, voterCount int, scenario func(c *cl
 	for name, isTrusted := range map[string]bool{"recovery": false, "plain Raft": true} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, voterCount, func(c *cluster) {
-				c.beforeRun = func(_ int, group *Group) { group.store.isTrusted = group.store.isTrusted || isTrusted }
+				c.beforeRun = func(_ int, group *Group) { group.store.SetTrusted(group.store.IsTrusted() || isTrusted) }
 				if isViolated := scenario(c); isViolated != isTrusted {
 					c.t.Fatalf("safety violated: %t, expected %t%s", isViolated, isTrusted, c.describe())
 				}

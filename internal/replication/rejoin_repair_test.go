@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -50,7 +52,7 @@ func TestRolledBackReplicaWithADamagedStateBlocksNoRebuild(t *testing.T) {
 				}
 				<-time.After(2 * peerTimeout)
 				c.start(0)
-				hasEndedWait := pollCondition(2*lossTimeout, isRebuildPossible)
+				hasEndedWait := pollCondition(2*transfer.LossTimeout, isRebuildPossible)
 				require.True(c.t, hasEndedWait, c.describe())
 				c.rebuildFrom(survivor)
 				c.checkConverged()
@@ -64,7 +66,7 @@ func (c *cluster) rejoinAndDamage() {
 	c.start(0)
 	formerID := c.surveyReplicas(0).Replica.RaftID
 	c.flushStates(0)
-	c.getGroup(0).getReplica().stop(&restartError{})
+	c.getGroup(0).getReplica().stop(&store.RestartError{Change: c.getGroup(0).store.RenewRaftID})
 	require.NotEqual(c.t, formerID, c.surveyReplicas(0).Replica.RaftID)
 	c.kill(0)
 	c.removeStateTables(0)
@@ -99,7 +101,7 @@ func TestRejoiningReplicaTakesNoStateOfAnotherGeneration(t *testing.T) {
 		c.waitLeader(1)
 		c.start(0, 2)
 		c.checkConverged()
-		require.Zero(c.t, getCount(c.getGroup(0).metrics.repairs.WithLabelValues(repairStateFromPeers)))
+		require.Zero(c.t, getCount(c.getGroup(0).metrics.repairs.WithLabelValues(store.RepairStateFromPeers)))
 	})
 }
 
@@ -112,7 +114,7 @@ func TestSurveyWaitsForADamagedOnlyCopyUntilItsNodeStops(t *testing.T) {
 		c.replaceSurvivorAndWipeMembers()
 		c.removeStateTables(0)
 		c.start(0)
-		<-time.After(2 * lossTimeout)
+		<-time.After(2 * transfer.LossTimeout)
 		require.True(c.t, c.surveyReplicas(1).IsPending)
 		require.Zero(c.t, c.countRejoins(0), "the replica must keep its files")
 		c.kill(0)

@@ -11,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -116,9 +117,9 @@ func (r *replica) sendAppend(p *peertable.Peer, message *raftpb.Message) bool {
 		lastFetchedIndex = math.MaxUint64
 	}
 	if compact := r.compactor.CompactForFetching(time.Now(), message, lastFetchedIndex); compact != nil {
-		return mesh.Send(p.Identity, transport.KindCompactAppend, marshalMessage(compact))
+		return mesh.Send(p.Identity, transport.KindCompactAppend, peerpb.MustMarshal(compact))
 	}
-	return mesh.Send(p.Identity, transport.KindRaftMessage, marshalMessage(message))
+	return mesh.Send(p.Identity, transport.KindRaftMessage, peerpb.MustMarshal(message))
 }
 
 func (r *replica) isFetchingCommands() bool {

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -55,7 +56,7 @@ func (r *replica) listMembersRemovedAfter(membership *peerpb.ReplicationMembersh
 // findNewestMembership returns the newest membership that one of replicas has applied, or nil.
 func findNewestMembership(replicas map[network.Identity]*peertable.Peer) (newest *peerpb.ReplicationMembership) {
 	for _, p := range replicas {
-		if isNewer(p.Status.GetMembership(), newest) {
+		if membership.IsNewer(p.Status.GetMembership(), newest) {
 			newest = p.Status.GetMembership()
 		}
 	}
@@ -80,17 +81,17 @@ func (r *replica) listRemovedMembersAfterLoss() []network.Identity {
 			runningDesired[member.Identity] = p
 		}
 	}
-	membership := findNewestMembership(runningDesired)
-	voters, intactCount := listVoters(membership), 0
+	m := findNewestMembership(runningDesired)
+	voters, intactCount := membership.ListVoters(m), 0
 	for _, voter := range voters {
-		if p := running[getIdentity(voter)]; p != nil && p.Status.GetRaftId() == voter.GetRaftId() && !hasAppliedOwnRemoval(p, membership) {
+		if p := running[membership.GetIdentity(voter)]; p != nil && p.Status.GetRaftId() == voter.GetRaftId() && !hasAppliedOwnRemoval(p, m) {
 			intactCount++
 		}
 	}
-	if intactCount > len(voters)/2 || !isDesiredMajority(desired, func(identity network.Identity) bool { return running[identity] != nil }) {
+	if intactCount > len(voters)/2 || !membership.IsDesiredMajority(desired, func(identity network.Identity) bool { return running[identity] != nil }) {
 		return nil
 	}
-	return r.listMembersRemovedAfter(membership)
+	return r.listMembersRemovedAfter(m)
 }
 
 // listAdmittedMembersAfterLoss returns those of listRemovedMembersAfterLoss that may take part in Raft. A stopped desired voter may have the
@@ -106,20 +107,20 @@ func (r *replica) listAdmittedMembersAfterLoss() []network.Identity {
 		return removed
 	}
 	return slices.DeleteFunc(removed, func(member network.Identity) bool {
-		return running[member] == nil || getPeerGeneration(running[member]).Compare(getGeneration(r.membership)) <= 0
+		return running[member] == nil || getPeerGeneration(running[member]).Compare(membership.GetGeneration(r.membership)) <= 0
 	})
 }
 
 // hasAppliedOwnRemoval reports whether p has applied a successor of membership that omits p.
-func hasAppliedOwnRemoval(p *peertable.Peer, membership *peerpb.ReplicationMembership) bool {
-	return isNewer(p.Status.GetMembership(), membership) && !hasIdentity(p.Status.GetMembership(), p.Identity)
+func hasAppliedOwnRemoval(p *peertable.Peer, m *peerpb.ReplicationMembership) bool {
+	return membership.IsNewer(p.Status.GetMembership(), m) && !membership.HasIdentity(p.Status.GetMembership(), p.Identity)
 }
 
-// hasUnrecordedRemoval reports whether the roster of rosterVersion has removed a node that never joined, and has no other removal pending.
+// hasUnrecordedRemoval reports whether the roster of RosterVersion has removed a node that never joined, and has no other removal pending.
 // Until the membership records that version, a survey takes the node for one that may have joined later.
 func (r *replica) hasUnrecordedRemoval(desired []Member, rosterVersion uint64) bool {
 	isLeaving := func(member *peerpb.ReplicationMember) bool {
-		_, isDesired := findMember(desired, getIdentity(member))
+		_, isDesired := membership.FindMember(desired, membership.GetIdentity(member))
 		return !isDesired
 	}
 	recordedVersion := r.membership.GetRosterVersion()
@@ -165,7 +166,7 @@ func (g *Group) isSurveyedMember(identity network.Identity) bool {
 func (r *replica) isMajorityBehindWitness() bool {
 	running := r.listRunningReplicas()
 	desired, _ := r.group.getDesiredMembers()
-	return !slices.ContainsFunc(r.peers.ListLive(), (*peertable.Peer).ClaimsLeadership) && isDesiredMajority(desired, func(identity network.Identity) bool {
+	return !slices.ContainsFunc(r.peers.ListLive(), (*peertable.Peer).ClaimsLeadership) && membership.IsDesiredMajority(desired, func(identity network.Identity) bool {
 		p := running[identity]
 		return p != nil && r.witnessed.IsAheadOf(getPeerGeneration(p), p.GetLast())
 	})

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -170,7 +171,7 @@ func TestSurveyCountsTheVotersOfAnUncommittedPromotion(t *testing.T) {
 		c.network.setFilter(func(_, _ int, kind transport.Kind, payload []byte) verdict {
 			if message := (&raftpb.Message{}); kind == transport.KindRaftMessage && proto.Unmarshal(payload, message) == nil {
 				for _, entry := range message.GetEntries() {
-					if _, next := parseMembershipChange(entry); len(listVoters(next)) == 4 {
+					if _, next := membership.ParseChange(entry); len(membership.ListVoters(next)) == 4 {
 						return dropMessage
 					}
 				}
@@ -195,7 +196,7 @@ func TestSurveyIgnoresTheVersionOfARemovedMember(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		c.restoreMembersAfterRemoval(false)
 		c.start(3)
-		c.configure = func(_ int, config *Config) { config.MaxFormat = max(firstFormat, config.MaxFormat) + 1 }
+		c.configure = func(_ int, config *Config) { config.MaxFormat = max(membership.FirstFormat, config.MaxFormat) + 1 }
 		c.start(0, 1, 2)
 		c.requireCompleteSurveys(3, 0)
 		require.Empty(c.t, c.surveyReplicas(0).Outdated)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -14,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
@@ -74,7 +77,7 @@ func (c *cluster) damageEveryState(keepsParity bool) {
 				require.NoError(c.t, c.nodes[index].disk.Remove(path))
 			}
 		}
-		require.NoError(c.t, c.nodes[index].directory.SyncDirectory("replication/current/"+getStateName(1)))
+		require.NoError(c.t, c.nodes[index].directory.SyncDirectory("replication/current/"+store.GetStateName(1)))
 		c.overwriteText(index, ".sst", fmt.Sprintf("<marked %d>", 3*index+1))
 	}
 }
@@ -90,13 +93,13 @@ func TestDamageInTheStateOfEveryReplicaIsRepaired(t *testing.T) {
 			c.network.update(func() { c.network.delay = 5 * time.Millisecond })
 			c.WaitUntil("the repairs", func() bool {
 				_, _, _ = c.tryPropose(0) // A replica restarts when it switches to the fetched state.
-				return !slices.ContainsFunc(c.listDesired(), func(index int) bool { return c.getGroup(index).store.isStateDamaged() })
+				return !slices.ContainsFunc(c.listDesired(), func(index int) bool { return c.getGroup(index).store.IsStateDamaged() })
 			})
 		},
 		"the scrub": func(c *cluster) {
-			<-time.After(firstScrubDelay)
+			<-time.After(transfer.FirstScrubDelay)
 			for _, index := range c.listDesired() {
-				require.NotZero(c.t, c.countRepairs(repairFromParity, index)+c.countRepairs(repairStateFromPeers, index))
+				require.NotZero(c.t, c.countRepairs(store.RepairFromParity, index)+c.countRepairs(store.RepairStateFromPeers, index))
 			}
 		},
 		"a restart": func(c *cluster) {
@@ -110,11 +113,11 @@ func TestDamageInTheStateOfEveryReplicaIsRepaired(t *testing.T) {
 		},
 	}
 	for name, discover := range discoveries {
-		for _, kind := range []string{repairFromParity, repairStateFromPeers} {
+		for _, kind := range []string{store.RepairFromParity, store.RepairStateFromPeers} {
 			t.Run(name+" "+kind, func(t *testing.T) {
 				t.Parallel()
 				runCluster(t, 3, func(c *cluster) {
-					c.damageEveryState(kind == repairFromParity)
+					c.damageEveryState(kind == store.RepairFromParity)
 					discover(c)
 					require.Contains(c.t, c.checkConverged(), string(getMarkedCommand(4)))
 					require.Zero(c.t, c.countRejoins(0, 1, 2))
@@ -130,9 +133,9 @@ func TestScrubRepairsARemovedTable(t *testing.T) {
 		c.propose(c.waitHealthy(), 20)
 		<-time.After(2 * flushInterval)
 		require.NoError(c.t, c.nodes[0].disk.Remove(c.listFilesWithSuffix(0, ".sst")[0]))
-		<-time.After(firstScrubDelay)
-		require.NotZero(c.t, c.countRepairs(repairFromParity, 0)+c.countRepairs(repairStateFromPeers, 0))
-		require.Zero(c.t, c.countRepairs(repairFromParity, 1)+c.countRepairs(repairStateFromPeers, 1))
+		<-time.After(transfer.FirstScrubDelay)
+		require.NotZero(c.t, c.countRepairs(store.RepairFromParity, 0)+c.countRepairs(store.RepairStateFromPeers, 0))
+		require.Zero(c.t, c.countRepairs(store.RepairFromParity, 1)+c.countRepairs(store.RepairStateFromPeers, 1))
 		c.checkConverged()
 		c.kill(0)
 		require.Empty(c.t, verifyDisk(c.t, c.nodes[0].disk))
@@ -159,7 +162,7 @@ func TestDamageInTheLogOfEveryReplicaIsRepaired(t *testing.T) {
 			c.start(c.listOthers(0)...)
 			c.checkConverged()
 			require.Zero(c.t, c.countRejoins(c.listDesired()...))
-			require.Equal(c.t, 1, c.countRepairs(repairLogFromPeers, 0))
+			require.Equal(c.t, 1, c.countRepairs(store.RepairLogFromPeers, 0))
 		})
 	}
 }
@@ -197,7 +200,7 @@ func TestFilesAreQuarantinedOnlyWhileAMajorityRuns(t *testing.T) {
 			return deliverMessage
 		})
 		c.kill(0, 1)
-		require.NoError(c.t, c.nodes[0].disk.RemoveAll("/data/replication/current/"+getStateName(1)))
+		require.NoError(c.t, c.nodes[0].disk.RemoveAll("/data/replication/current/"+store.GetStateName(1)))
 		c.start(0)
 		<-time.After(time.Minute)
 		require.False(c.t, c.hasDamagedFiles(0))
@@ -255,23 +258,33 @@ func TestActivationWaitsUntilEveryStateIsIntact(t *testing.T) {
 		c.start(0, 1, 2)
 		c.WaitUntil("the activation", func() bool { return c.getStatus(0).ActiveFormat == 2 })
 		for index := range 3 {
-			require.Equal(c.t, 1, c.countRepairs(repairStateFromPeers, index))
+			require.Equal(c.t, 1, c.countRepairs(store.RepairStateFromPeers, index))
 		}
 	})
 }
 
 func FuzzRepairRequests(f *testing.F) {
 	f.Add([]byte{})
-	f.Add(marshalMessage(&peerpb.RepairEntriesRequest{FirstIndex: 1, Index: 3, Term: 2}))
-	f.Add(marshalMessage(&peerpb.RepairRangeRequest{Index: 3, FirstKey: []byte(reservedPrefix + "z")}))
-	f.Add(marshalMessage(&peerpb.RepairValuesRequest{Index: 3, Keys: [][]byte{{'k'}}, IsWriteOnce: true, RaftIds: []uint64{1}}))
+	f.Add(peerpb.MustMarshal(&peerpb.RepairEntriesRequest{FirstIndex: 1, Index: 3, Term: 2}))
+	f.Add(peerpb.MustMarshal(&peerpb.RepairRangeRequest{Index: 3, FirstKey: []byte(store.ReservedPrefix + "z")}))
+	f.Add(peerpb.MustMarshal(&peerpb.RepairValuesRequest{Index: 3, Keys: [][]byte{{'k'}}, IsWriteOnce: true, RaftIds: []uint64{1}}))
 	f.Fuzz(func(t *testing.T, request []byte) {
 		runCluster(t, 1, func(c *cluster) {
 			c.propose(0, 1)
-			for _, handler := range c.getGroup(0).repairer.handlers {
+			for _, handler := range c.getGroup(0).repairer.ListHandlers() {
 				_, _ = handler(c.t.Context(), request) // Most requests are invalid.
 			}
 			c.propose(0, 1)
 		})
 	})
+}
+
+// overwriteTable changes an open file, as bit rot does.
+func overwriteTable(disk vfs.FS, path string) error {
+	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte("rot"), 50)
+	return errors.Join(err, file.Close())
 }

@@ -11,10 +11,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -35,10 +38,10 @@ type replica struct {
 	// Shared with the workers.
 	*lifecycle
 	maintainer *maintainer
-	receiver   *snapshotReceiver
+	receiver   *transfer.Receiver
 
 	// offeredSnapshot is set while Raft considers a received snapshot.
-	offeredSnapshot *stagedSnapshot
+	offeredSnapshot *store.StagedSnapshot
 
 	node *raft.RawNode
 	// These mirror the Raft node as of its last output.
@@ -97,8 +100,8 @@ func (g *Group) runReplica(ctx context.Context) error {
 	r.pending.abandonProposals()
 	r.pending.abandonReads()
 	r.workers.Wait()
-	r.receiver.close()
-	g.store.isTrusted = r.recovery.IsVerified()
+	r.receiver.Close()
+	g.store.SetTrusted(r.recovery.IsVerified())
 
 	err = context.Cause(r.ctx)
 	if failure := r.workerFailure.Load(); failure != nil {
@@ -106,7 +109,7 @@ func (g *Group) runReplica(ctx context.Context) error {
 	}
 	if errors.Is(err, errShutdown) {
 		// Spares the next start a replay.
-		if err := g.store.state.flush(); err != nil && !isDamage(err) {
+		if err := g.store.GetState().Flush(); err != nil && !store.IsDamage(err) {
 			return err
 		}
 	}
@@ -114,18 +117,18 @@ func (g *Group) runReplica(ctx context.Context) error {
 }
 
 func (g *Group) newReplica() (*replica, error) {
-	applied, err := readAppliedState(g.store.state.db)
+	applied, err := g.store.GetState().ReadApplied()
 	if err != nil {
 		return nil, err
 	}
-	metadata := g.store.log.GetMetadata()
+	metadata := g.store.GetLog().GetMetadata()
 	metadata.Commit = max(metadata.Commit, applied.GetIndex())
 	r := &replica{
 		group:       g,
 		log:         g.log.With("raft_id", fmt.Sprintf("%x", metadata.RaftID)),
-		raftLog:     g.store.log,
+		raftLog:     g.store.GetLog(),
 		id:          metadata.RaftID,
-		peers:       peertable.New(newRandomID(), g.config.Mesh.IsConnected),
+		peers:       peertable.New(membership.NewRandomID(), g.config.Mesh.IsConnected),
 		gate:        appendGate{minBytes: g.limits.minUncommittedBytes},
 		probes:      probeFilter{},
 		transfers:   map[network.Identity]*snapshotTransfer{},
@@ -144,16 +147,11 @@ func (g *Group) newReplica() (*replica, error) {
 	if g.witnessed.fenceReached != nil {
 		g.termStarts.loadApplied(r.raftLog, applied)
 	}
-	r.recovery = recovery.NewMachine(g.store.isTrusted)
-	r.hasQuarantine = g.store.hasQuarantine
+	r.recovery = recovery.NewMachine(g.store.IsTrusted())
+	r.hasQuarantine = g.store.HasQuarantine()
 	r.election, r.pending.answer = election.NewMachine(r.id, r.startedAt), g.answerRequest
-	for index := applied.GetIndex() + 1; index <= r.last.Index; {
-		entries, err := r.raftLog.Entries(index, r.last.Index+1, maxApplyBytes)
-		if err != nil {
-			return nil, err
-		}
-		r.trackPendingMembership(entries)
-		index += uint64(len(entries))
+	if err := store.ScanEntries(r.raftLog, applied.GetIndex()+1, r.last.Index, r.trackPendingMembership); err != nil {
+		return nil, err
 	}
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.id,
@@ -172,11 +170,10 @@ func (g *Group) newReplica() (*replica, error) {
 		StepDownOnRemoval:         true,
 		Logger:                    raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(r.log.Handler(), slog.LevelDebug)}, r.log},
 	})
-	r.receiver = &snapshotReceiver{
-		store: g.store, chunkSize: g.limits.snapshotChunkSize, log: r.log,
-		replicaContext: r.ctx, stopReplica: r.stop, offerToRaft: r.offerSnapshot,
-		lock: make(chan struct{}, 1), generation: metadata.StateGeneration + 1,
-	}
+	r.receiver = transfer.NewReceiver(r.ctx, transfer.ReceiverConfig{
+		Store: g.store, ChunkSize: g.limits.snapshotChunkSize, Log: r.log, ReceivedBytes: g.metrics.snapshotBytes,
+		StopReplica: r.stop, OfferToRaft: r.offerSnapshot,
+	})
 	r.maintainer = &maintainer{lifecycle: r.lifecycle, group: g, log: r.log, raftLog: r.raftLog, receiver: r.receiver}
 	return r, err
 }
@@ -409,10 +406,10 @@ func (r *replica) publishStatus() {
 		Term:         r.term,
 		IsFenced:     r.isFenced(),
 		CaughtUp:     r.isCaughtUp,
-		Voting:       r.recovery.IsVerified() && isVoter(r.getNewestMembership(), r.id),
+		Voting:       r.recovery.IsVerified() && membership.IsVoter(r.getNewestMembership(), r.id),
 		IsLowOnSpace: r.isGroupLowOnSpace,
 		AppliedIndex: r.applied.GetIndex(),
-		ActiveFormat: getFormat(r.applied.GetMembership()),
+		ActiveFormat: membership.GetFormat(r.applied.GetMembership()),
 		Waiting:      r.describeWaiting(),
 	}
 	var target route

@@ -19,7 +19,6 @@ var (
 	ErrNoLeader       = errors.New("replication group has no leader")
 	ErrOverloaded     = errors.New("replication queue is full")
 	ErrUnknownOutcome = errors.New("outcome of the replicated command is unknown")
-	ErrUnavailable    = errors.New("replica is stopped or is replacing its files")
 	ErrDiskFull       = errors.New("this node's disk is full, so it cannot follow the log")
 )
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
@@ -216,7 +217,7 @@ func TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed(t *testing.T) {
 		c.waitLeader(0, 1, 2, 3)
 	}
 	t.Run("an absent member may be of an older version", func(t *testing.T) {
-		runWitnessedCluster(t, confirmingFormat-1, restartWhileTwoAreDown)
+		runWitnessedCluster(t, membership.ConfirmingFormat-1, restartWhileTwoAreDown)
 	})
 	// The absent voters and the joining ones could be a majority of a membership that a restored disk has forgotten.
 	for name, desired := range map[string][]int{

@@ -1,6 +1,8 @@
 package replication
 
-import "go.etcd.io/raft/v3/tracker"
+import (
+	"go.etcd.io/raft/v3/tracker"
+)
 
 // updateRetainedIndex publishes the entries that live followers still need to the maintainer.
 func (r *replica) updateRetainedIndex() {

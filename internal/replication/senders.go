@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -40,7 +41,7 @@ func (r *replica) isUnwitnessed() bool {
 }
 
 func (r *replica) isLeaderlessBehindWitness() bool {
-	return r.leaderID == raft.None && r.witnessed.IsAheadOf(getGeneration(r.membership), r.last)
+	return r.leaderID == raft.None && r.witnessed.IsAheadOf(membership.GetGeneration(r.membership), r.last)
 }
 
 // listVotersAheadOfLog returns the witness's voters while the replica has no leader and lacks the witness's checkpoint.
@@ -63,9 +64,9 @@ func (g *Group) checkSender(from network.Identity) error {
 	desired, memberships, isSeekingData, isExcluded := g.desired, g.memberships, g.isSeekingData, g.excluded[from]
 	isWitnessedVoter := slices.Contains(g.witnessedVoters, from)
 	g.mutex.Unlock()
-	listsSender := func(membership *peerpb.ReplicationMembership) bool { return hasIdentity(membership, from) }
+	listsSender := func(m *peerpb.ReplicationMembership) bool { return membership.HasIdentity(m, from) }
 	isKnown := memberships == (knownMemberships{}) || isSeekingData || isWitnessedVoter || slices.ContainsFunc(memberships[:], listsSender)
-	if _, isDesired := findMember(desired, from); isDesired || isKnown && !isExcluded {
+	if _, isDesired := membership.FindMember(desired, from); isDesired || isKnown && !isExcluded {
 		return nil
 	}
 	return fmt.Errorf("%s is not a member of the %s group", from, g.config.Name)
@@ -76,7 +77,7 @@ func (r *replica) excludeRemovedMember(identity network.Identity) {
 	g := r.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if _, isDesired := findMember(g.desired, identity); !isDesired && identity != g.config.Self {
+	if _, isDesired := membership.FindMember(g.desired, identity); !isDesired && identity != g.config.Self {
 		g.excluded[identity] = true
 		r.peers.Forget(identity)
 	}
@@ -86,9 +87,9 @@ func (r *replica) excludeRemovedMember(identity network.Identity) {
 func (g *Group) ListMembers(ctx context.Context) (members []network.Identity, err error) {
 	err = g.callReplica(ctx, func(r *replica) error {
 		members = r.listAwaitedJoiningVoters()
-		for _, membership := range r.listPossibleMemberships() {
-			for _, member := range membership.GetMembers() {
-				members = append(members, getIdentity(member))
+		for _, m := range r.listPossibleMemberships() {
+			for _, member := range m.GetMembers() {
+				members = append(members, membership.GetIdentity(member))
 			}
 		}
 		return nil
@@ -103,7 +104,7 @@ func (g *Group) ListPossibleVoters() (voters []network.Identity, isComplete bool
 	defer g.mutex.Unlock()
 	applied, pending := g.memberships[0], g.memberships[1]
 	for _, member := range slices.Concat(applied.GetMembers(), pending.GetMembers()) {
-		voters = append(voters, getIdentity(member))
+		voters = append(voters, membership.GetIdentity(member))
 	}
 	isComplete = g.status.CaughtUp && g.status.Leader != network.Identity{}
 	if applied == nil && g.replica != nil {

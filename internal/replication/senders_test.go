@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"reflect"
 	"slices"
 	"testing"
 
@@ -23,10 +22,10 @@ func TestRemovedMemberHasNoEffectOnTheGroup(t *testing.T) {
 		}
 		removed.connect()
 
-		removed.Send(getTestIdentity(leader), transport.KindReplicaStatus, marshalMessage(&peerpb.ReplicationStatus{RaftId: 99, FenceTerm: term + 100}))
+		removed.Send(getTestIdentity(leader), transport.KindReplicaStatus, peerpb.MustMarshal(&peerpb.ReplicationStatus{RaftId: 99, FenceTerm: term + 100}))
 		for kind, request := range map[transport.Kind][]byte{
 			transport.KindPropose: []byte("forged"), transport.KindProposeRelayed: []byte("forged"), transport.KindReadIndex: nil,
-			transport.KindSnapshotChunk: marshalMessage(&peerpb.ReplicationSnapshotChunk{LeaderTerm: term}),
+			transport.KindSnapshotChunk: peerpb.MustMarshal(&peerpb.ReplicationSnapshotChunk{LeaderTerm: term}),
 		} {
 			if reply, err := removed.Call(c.t.Context(), getTestIdentity(leader), kind, request); err == nil && !slices.Equal(reply, []byte{byte(outcomeNotLeader)}) {
 				c.t.Errorf("%s of a removed member was accepted", kind)
@@ -40,34 +39,16 @@ func TestRemovedMemberHasNoEffectOnTheGroup(t *testing.T) {
 
 func TestMalformedSnapshotChunkDoesNotStopTheReplica(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
-		cursor := &peerpb.ReplicationAppliedState{Cursor: &snapshotCursor{}}
-		chunks := []*peerpb.ReplicationSnapshotChunk{{}, {LeaderTerm: 9, Base: &snapshotCursor{}}, {LeaderTerm: 9, Message: []byte{8}}}
+		cursor := &peerpb.ReplicationAppliedState{Cursor: &peerpb.ReplicationSnapshotCursor{}}
+		chunks := []*peerpb.ReplicationSnapshotChunk{{}, {LeaderTerm: 9, Base: &peerpb.ReplicationSnapshotCursor{}}, {LeaderTerm: 9, Message: []byte{8}}}
 		for _, mutations := range [][]byte{{0}, {1}, {1, 200}, {1, 1, 'k'}, {1, 1, 'k', 2, 'v'}, {3, 1, 'k', 0}} {
-			chunks = append(chunks, &peerpb.ReplicationSnapshotChunk{LeaderTerm: 9, Base: &snapshotCursor{}, Applied: cursor, Mutations: mutations})
+			chunks = append(chunks, &peerpb.ReplicationSnapshotChunk{LeaderTerm: 9, Base: &peerpb.ReplicationSnapshotCursor{}, Applied: cursor, Mutations: mutations})
 		}
 		for _, chunk := range chunks {
-			if _, err := c.nodes[0].mesh.Call(c.t.Context(), getTestIdentity(1), transport.KindSnapshotChunk, marshalMessage(chunk)); err == nil {
+			if _, err := c.nodes[0].mesh.Call(c.t.Context(), getTestIdentity(1), transport.KindSnapshotChunk, peerpb.MustMarshal(chunk)); err == nil {
 				c.t.Errorf("chunk %v was accepted", chunk)
 			}
 		}
 		c.checkConverged()
-	})
-}
-
-// FuzzParseMutations checks that whatever parses survives another encoding.
-func FuzzParseMutations(f *testing.F) {
-	f.Add(appendMutation(appendMutation(nil, mutation{[]byte("key"), make([]byte, 200)}), mutation{key: []byte("k")}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		mutations, err := parseMutations(data)
-		if err != nil {
-			return
-		}
-		var encoded []byte
-		for _, m := range mutations {
-			encoded = appendMutation(encoded, m)
-		}
-		if parsed, err := parseMutations(encoded); err != nil || !reflect.DeepEqual(parsed, mutations) {
-			t.Fatalf("parsed %v with error %v, expected %v", parsed, err, mutations)
-		}
 	})
 }

@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
@@ -14,7 +16,7 @@ import (
 func (m *maintainer) runSpaceMonitor() error {
 	directory := m.group.config.Directory
 	for wakeup.Sleep(m.ctx, maintenanceInterval) {
-		usages := append(directory.MeasureVolumes(), directory.MeasureUsage(rootName))
+		usages := append(directory.MeasureVolumes(), directory.MeasureUsage(store.RootName))
 		isLow := directory.IsFull() || slices.ContainsFunc(usages, datadir.Usage.IsNearlyFull)
 		if wasLow := m.isLowOnSpace.Swap(isLow); isLow && !wasLow {
 			m.log.Error("the disk is nearly out of bytes or inodes", "path", directory.Path)
@@ -26,7 +28,7 @@ func (m *maintainer) runSpaceMonitor() error {
 // updateGroupSpace finds out whether the group would lose its majority if the
 // voters that are low on space stopped.
 func (r *replica) updateGroupSpace() {
-	voters, lowCount, otherCount := listVoters(r.membership), 0, 0
+	voters, lowCount, otherCount := membership.ListVoters(r.membership), 0, 0
 	for _, voter := range voters {
 		isLow := r.maintainer.isLowOnSpace.Load()
 		if voter.GetRaftId() != r.id {

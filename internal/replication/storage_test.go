@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -56,7 +57,7 @@ func verifyDisk(t *testing.T, disk vfs.FS) []datadir.Damage {
 
 func (c *cluster) hasDamagedFiles(index int) bool {
 	names, err := c.nodes[index].disk.List("/data/replication")
-	return err == nil && slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, damagedPrefix) })
+	return err == nil && slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, store.DamagedPrefix) })
 }
 
 // proposeThroughCompaction spreads proposals over several maintenance passes.
@@ -280,7 +281,7 @@ func TestDamageFoundAtRunTime(t *testing.T) {
 		c.wipe(follower)
 		c.start(follower)
 		c.checkConverged()
-		if c.countRejoins(leader) != 0 || c.countRepairs(repairFromParity, leader)+c.countRepairs(repairStateFromPeers, leader) == 0 {
+		if c.countRejoins(leader) != 0 || c.countRepairs(store.RepairFromParity, leader)+c.countRepairs(store.RepairStateFromPeers, leader) == 0 {
 			c.t.Fatal("expected the leader to repair its state and to keep its Raft ID")
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 )
 
 // storageQueue holds Raft's storage work while a worker is busy, so the loop
@@ -36,7 +37,7 @@ type appendBatch struct {
 	mustWrite bool
 	// format is the highest that the log or the state has after this batch.
 	format   uint32
-	snapshot *stagedSnapshot
+	snapshot *store.StagedSnapshot
 	entries  []*raftpb.Entry
 	// responses are delivered once the batch is durable.
 	responses []*raftpb.Message
@@ -45,7 +46,7 @@ type appendBatch struct {
 // applyJob is Raft's MsgStorageApply or a snapshot to install.
 type applyJob struct {
 	message  *raftpb.Message
-	snapshot *stagedSnapshot
+	snapshot *store.StagedSnapshot
 }
 
 func newStorageQueue(metadata raftlog.Metadata) *storageQueue {
@@ -56,7 +57,7 @@ func newStorageQueue(metadata raftlog.Metadata) *storageQueue {
 }
 
 // pushAppend queues a MsgStorageAppend. Its responses leave only after horizon is durable.
-func (q *storageQueue) pushAppend(message *raftpb.Message, horizon uint64, snapshot *stagedSnapshot) {
+func (q *storageQueue) pushAppend(message *raftpb.Message, horizon uint64, snapshot *store.StagedSnapshot) {
 	previous := q.metadata
 	if message.GetTerm() != 0 {
 		q.metadata.Term, q.metadata.Vote, q.metadata.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
@@ -64,7 +65,7 @@ func (q *storageQueue) pushAppend(message *raftpb.Message, horizon uint64, snaps
 	}
 	q.metadata.Horizon = max(q.metadata.Horizon, horizon)
 	if snapshot != nil {
-		q.metadata.StateGeneration = snapshot.state.generation
+		q.metadata.StateNumber = snapshot.State.GetNumber()
 	}
 	q.queuedAppends = append(q.queuedAppends, &appendBatch{
 		metadata: q.metadata, mustWrite: q.metadata != previous || len(message.GetEntries()) > 0,

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -113,7 +114,9 @@ func (r *replica) listRunningReplicas() map[network.Identity]*peertable.Peer {
 	return running
 }
 
-func getPeerGeneration(p *peertable.Peer) Generation { return getGeneration(p.Status.GetMembership()) }
+func getPeerGeneration(p *peertable.Peer) Generation {
+	return membership.GetGeneration(p.Status.GetMembership())
+}
 
 func compareLogs(p, other *peertable.Peer) int {
 	return cmp.Or(getPeerGeneration(p).Compare(getPeerGeneration(other)), p.GetLast().Compare(other.GetLast()))
@@ -135,7 +138,7 @@ func (r *replica) surveyReplicas() Survey {
 }
 
 // surveyMembership counts the voters of membership, or of a newer one that a running replica has applied.
-func (r *replica) surveyMembership(membership *peerpb.ReplicationMembership) Survey {
+func (r *replica) surveyMembership(m *peerpb.ReplicationMembership) Survey {
 	running := r.listRunningReplicas()
 	self := running[r.group.config.Self]
 	survey, newest := Survey{IsWitnessed: r.witnessed.Generation.GroupID != 0, Replica: ReplicaID{getPeerGeneration(self), r.id}}, self
@@ -145,11 +148,11 @@ func (r *replica) surveyMembership(membership *peerpb.ReplicationMembership) Sur
 			survey.HasLeader = true
 		}
 		// A removed member that takes no part in Raft does not join a rebuilt group.
-		if max(firstFormat, p.Status.GetMaxFormat()) < r.group.config.MaxFormat && r.group.checkSender(p.Identity) == nil {
+		if max(membership.FirstFormat, p.Status.GetMaxFormat()) < r.group.config.MaxFormat && r.group.checkSender(p.Identity) == nil {
 			survey.Outdated = append(survey.Outdated, p.Identity)
 		}
-		if isNewer(p.Status.GetMembership(), membership) {
-			membership = p.Status.GetMembership()
+		if membership.IsNewer(p.Status.GetMembership(), m) {
+			m = p.Status.GetMembership()
 		}
 		if compareLogs(p, newest) > 0 {
 			newest = p
@@ -164,13 +167,13 @@ func (r *replica) surveyMembership(membership *peerpb.ReplicationMembership) Sur
 		}
 	}
 	survey.Newest, survey.NewestIndex, survey.IsNewest = newest.Identity, newest.GetLast().Index, compareLogs(self, newest) == 0
-	survey.HasDesiredMajority = isDesiredMajority(desired, func(identity network.Identity) bool { return running[identity] != nil })
-	survey.GenerationNumber = max(membership.GetGeneration(), r.witnessed.Generation.Number)
+	survey.HasDesiredMajority = membership.IsDesiredMajority(desired, func(identity network.Identity) bool { return running[identity] != nil })
+	survey.GenerationNumber = max(m.GetGeneration(), r.witnessed.Generation.Number)
 
-	generation := getGeneration(membership)
-	for _, voter := range listVoters(membership) {
+	generation := membership.GetGeneration(m)
+	for _, voter := range membership.ListVoters(m) {
 		survey.VoterCount++
-		identity := getIdentity(voter)
+		identity := membership.GetIdentity(voter)
 		p := running[identity]
 		if p != nil && r.witnessed.provesRollback(identity, getPeerGeneration(p), p.GetLast()) {
 			survey.RolledBackCount++
@@ -201,18 +204,4 @@ func (r *replica) surveyMembership(membership *peerpb.ReplicationMembership) Sur
 		return r.group.config.Mesh.IsConnected(member) && (r.group.checkSender(member) == nil || r.group.isSurveyedMember(member))
 	})
 	return survey
-}
-
-// isDesiredMajority reports whether isIncluded holds for a majority of the desired voters.
-func isDesiredMajority(desired []Member, isIncluded func(network.Identity) bool) bool {
-	voterCount, includedCount := 0, 0
-	for _, member := range desired {
-		if member.NonVoting {
-			continue
-		}
-		if voterCount++; isIncluded(member.Identity) {
-			includedCount++
-		}
-	}
-	return includedCount > voterCount/2
 }

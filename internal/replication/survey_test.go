@@ -13,7 +13,7 @@ import (
 
 func TestNonVotingMembersSurveyEachOther(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
-		c.setMembers(append(listMembers(0, 1, 2), Member{getTestIdentity(3), true}, Member{getTestIdentity(4), true}))
+		c.setMembers(append(listMembers(0, 1, 2), Member{Identity: getTestIdentity(3), NonVoting: true}, Member{Identity: getTestIdentity(4), NonVoting: true}))
 		c.start(3, 4)
 		c.checkConverged()
 		c.kill(3)

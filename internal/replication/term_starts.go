@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
@@ -49,7 +50,7 @@ func (s *termStarts) loadApplied(log *raftlog.Log, applied *peerpb.ReplicationAp
 	var starts []TermStart
 	defer func() { s.applied.Store(&starts) }()
 	base, _ := log.GetBounds()
-	if term, err := log.Term(applied.GetIndex()); err != nil || term != applied.GetTerm() {
+	if !log.HasEntry(applied.GetIndex(), applied.GetTerm()) {
 		return
 	}
 	for lastIndex := applied.GetIndex(); lastIndex > base.Index && len(starts) < MaxTermStartCount; {
@@ -62,7 +63,7 @@ func (s *termStarts) loadApplied(log *raftlog.Log, applied *peerpb.ReplicationAp
 			actual, _ := log.Term(base.Index + 1 + uint64(offset))
 			return actual >= term
 		}))
-		starts = slices.Insert(starts, 0, TermStart{getGeneration(applied.GetMembership()), raftlog.Position{Term: term, Index: firstIndex}})
+		starts = slices.Insert(starts, 0, TermStart{membership.GetGeneration(applied.GetMembership()), raftlog.Position{Term: term, Index: firstIndex}})
 		// The earlier starts may be of another generation. An unreadable entry must not stop a replica that has applied it.
 		if entries, err := log.Entries(firstIndex, firstIndex+1, maxApplyBytes); err != nil || isGenerationStart(entries[0]) {
 			return

@@ -4,12 +4,15 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/network"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // This file connects the senders and the receiver of snapshots to the replica.
@@ -30,10 +33,10 @@ func (r *replica) startSnapshotTransfer(message *raftpb.Message) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.transfers[p.Identity] = &snapshotTransfer{cancel: cancel, sourceIndex: r.applied.GetIndex()}
 	r.log.Info("sending snapshot", "peer", p.Identity)
-	sender := snapshotSender{r.group.config.Mesh, p.Identity, r.group.limits.snapshotChunkSize}
+	sender := transfer.Sender{Mesh: r.group.config.Mesh, Follower: p.Identity, ChunkSize: r.group.limits.snapshotChunkSize}
 	r.startWorker(func() error {
 		result := raft.SnapshotFinish
-		err := r.group.View(func(state pebble.Reader) error { return sender.sendSnapshot(ctx, state, message) })
+		err := r.group.View(func(state pebble.Reader) error { return sender.SendSnapshot(ctx, state, message) })
 		if err != nil {
 			result = raft.SnapshotFailure
 			if ctx.Err() == nil {
@@ -66,14 +69,14 @@ func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, 
 	if r == nil {
 		return nil, ErrUnavailable
 	}
-	return r.receiver.receiveChunk(ctx, from, request)
+	return r.receiver.ReceiveChunk(ctx, from, request)
 }
 
 // offerSnapshot reports whether Raft has taken staged, which it may not need.
 func (r *replica) offerSnapshot(
-	ctx context.Context, from network.Identity, message *raftpb.Message, staged *stagedSnapshot,
+	ctx context.Context, from network.Identity, message *raftpb.Message, staged *store.StagedSnapshot,
 ) (bool, error) {
-	message.Type, message.Snapshot = raftpb.MsgSnap.Enum(), newSnapshot(staged.applied)
+	message.Type, message.Snapshot = raftpb.MsgSnap.Enum(), transfer.NewSnapshot(staged.Applied)
 	isAccepted := make(chan bool, 1)
 	err := r.runInLoop(ctx, func() {
 		defer func() {
@@ -89,7 +92,7 @@ func (r *replica) offerSnapshot(
 
 // acceptSnapshot records that Raft has restored the offered snapshot.
 func (r *replica) acceptSnapshot() {
-	applied := r.offeredSnapshot.applied
+	applied := r.offeredSnapshot.Applied
 	r.last = raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}
 	r.membership, r.pendingMembership = applied.GetMembership(), nil
 }

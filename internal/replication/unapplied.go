@@ -11,8 +11,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -39,7 +42,7 @@ func parseCommittedTerms(data []byte, generation Generation) (committedTerms, er
 		return nil, fmt.Errorf("list of committed entries has %d bytes, expected a multiple of %d", len(data), entrySize)
 	}
 	for _, entry := range entries {
-		if (Generation{entry.GenerationNumber, entry.GroupID}) == generation {
+		if (Generation{Number: entry.GenerationNumber, GroupID: entry.GroupID}) == generation {
 			terms[entry.Term] = entry.Index
 		}
 	}
@@ -67,7 +70,7 @@ func (r *replica) listCommittedTerms() committedTerms {
 		terms[term] = max(terms[term], index)
 	}
 	// The witness's entry of a voter that has been down may precede this log.
-	if r.witnessed.Generation == getGeneration(r.applied.GetMembership()) {
+	if r.witnessed.Generation == membership.GetGeneration(r.applied.GetMembership()) {
 		for _, synced := range r.witnessed.Synced {
 			if synced.Index <= appliedIndex && !r.contradictsApplied(synced.Index, synced.Term) {
 				terms[synced.Term] = max(terms[synced.Term], synced.Index)
@@ -87,7 +90,7 @@ func (g *Group) ApplyCommittedAtPeers(ctx context.Context) error {
 		if r.surveyReplicas().HasLeader {
 			return nil
 		}
-		generation := getGeneration(r.applied.GetMembership())
+		generation := membership.GetGeneration(r.applied.GetMembership())
 		for _, p := range r.peers.ListRunning() {
 			if getPeerGeneration(p) == generation && p.Status.GetAppliedIndex() < min(p.GetLast().Index, r.applied.GetIndex()) {
 				peers = append(peers, p.Identity)
@@ -96,7 +99,7 @@ func (g *Group) ApplyCommittedAtPeers(ctx context.Context) error {
 		request = r.listCommittedTerms().encode(generation)
 		return nil
 	})
-	ctx, cancel := context.WithTimeout(ctx, repairCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, transfer.RepairCallTimeout)
 	defer cancel()
 	callPeer := func(ctx context.Context, peer network.Identity) ([]byte, error) {
 		return g.config.Mesh.Call(ctx, peer, transport.KindApplyCommitted, request)
@@ -118,16 +121,16 @@ func (g *Group) handleApplyCommitted(ctx context.Context, from network.Identity,
 	}
 	var commitIndex uint64
 	err := g.callReplica(ctx, func(r *replica) error {
-		terms, err := parseCommittedTerms(request, getGeneration(r.applied.GetMembership()))
+		terms, err := parseCommittedTerms(request, membership.GetGeneration(r.applied.GetMembership()))
 		if err != nil || r.leaderID != raft.None {
 			return err
 		}
 		// Without a leader, Raft takes a commit index only from its storage.
 		if commitIndex = terms.findCommitIndex(r.raftLog, r.commitIndex); commitIndex > r.commitIndex {
-			r.stop(&restartError{change: func() error {
-				metadata := g.store.log.GetMetadata()
-				metadata.Commit = terms.findCommitIndex(g.store.log, metadata.Commit)
-				return g.store.log.Append(metadata, nil)
+			r.stop(&store.RestartError{Change: func() error {
+				metadata := g.store.GetLog().GetMetadata()
+				metadata.Commit = terms.findCommitIndex(g.store.GetLog(), metadata.Commit)
+				return g.store.GetLog().Append(metadata, nil)
 			}})
 		}
 		return nil
@@ -153,7 +156,7 @@ func (g *Group) FetchUnappliedCommands(ctx context.Context) (commands [][]byte, 
 	err = g.callReplica(ctx, func(r *replica) error {
 		peers := slices.SortedFunc(slices.Values(r.peers.ListRunning()), func(p, other *peertable.Peer) int { return compareLogs(other, p) })
 		for _, p := range peers {
-			if getPeerGeneration(p) == getGeneration(r.applied.GetMembership()) {
+			if getPeerGeneration(p) == membership.GetGeneration(r.applied.GetMembership()) {
 				ranges = append(ranges, unappliedRange{p.Identity, p.Status.GetAppliedIndex() + 1, p.GetLast()})
 			}
 		}
@@ -179,7 +182,7 @@ func (g *Group) FetchUnappliedCommands(ctx context.Context) (commands [][]byte, 
 // fetchUnappliedEntries reads backwards, and ends early at the start of the peer's log or at a damaged entry.
 func (g *Group) fetchUnappliedEntries(ctx context.Context, unapplied unappliedRange) (entries []*raftpb.Entry, err error) {
 	for index := unapplied.last.Index; index >= unapplied.firstIndex; index = entries[0].GetIndex() - 1 {
-		earlier, err := g.repairer.fetchEntries(ctx, unapplied.peer, unapplied.firstIndex, raftlog.Position{Index: index})
+		earlier, err := g.repairer.FetchEntries(ctx, unapplied.peer, unapplied.firstIndex, raftlog.Position{Index: index})
 		if err != nil || len(earlier) == 0 {
 			return entries, err
 		}

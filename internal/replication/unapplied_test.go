@@ -95,9 +95,9 @@ func TestDeposedLeaderAppliesNoReplacedEntry(t *testing.T) {
 }
 
 func FuzzParseCommittedTerms(f *testing.F) {
-	generation := Generation{1, 2}
+	generation := Generation{Number: 1, GroupID: 2}
 	f.Add(committedTerms{3: 4, 5: 6}.encode(generation))
-	f.Add(committedTerms{3: 4}.encode(Generation{1, 3}))
+	f.Add(committedTerms{3: 4}.encode(Generation{Number: 1, GroupID: 3}))
 	f.Add([]byte{1})
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -105,7 +105,7 @@ func FuzzParseCommittedTerms(f *testing.F) {
 			actual, err := parseCommittedTerms(terms.encode(generation), generation)
 			require.NoError(t, err)
 			require.Equal(t, terms, actual)
-			actual, err = parseCommittedTerms(terms.encode(generation), Generation{1, 3})
+			actual, err = parseCommittedTerms(terms.encode(generation), Generation{Number: 1, GroupID: 3})
 			require.NoError(t, err)
 			require.Empty(t, actual)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -67,8 +68,8 @@ func (r *replica) logWaiting() {
 	}
 	r.nextWaitingLogAt = now.Add(waitingLogInterval)
 	var unreachable, withoutData, unverified []network.Identity
-	for _, voter := range listVoters(r.getNewestMembership()) {
-		identity := getIdentity(voter)
+	for _, voter := range membership.ListVoters(r.getNewestMembership()) {
+		identity := membership.GetIdentity(voter)
 		switch p := r.peers.FindByIdentity(identity); {
 		case identity == r.group.config.Self:
 		case !r.peers.IsLive(p):

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -20,13 +21,13 @@ func (r *replica) startWorkers() {
 	applier := &applier{
 		lifecycle: r.lifecycle, group: g, log: r.log, jobs: r.storage.applyJobs, finishJob: r.finishApply, applied: r.applied,
 	}
-	r.watchState(g.store.state)
+	r.watchState(g.store.GetState())
 	r.startWorker(appender.run)
 	r.startWorker(applier.run)
 	r.startWorker(r.maintainer.run)
 	r.startWorker(r.maintainer.runSpaceMonitor)
-	r.startWorker(func() error { return g.repairer.runScrubs(r.ctx) })
-	r.startWorker(func() error { return g.repairer.runRepairs(r.ctx, r.stop) })
+	r.startWorker(func() error { return g.repairer.RunScrubs(r.ctx) })
+	r.startWorker(func() error { return g.repairer.RunRepairs(r.ctx, r.stop) })
 }
 
 // queueAppend queues Raft's MsgStorageAppend.
@@ -38,7 +39,7 @@ func (r *replica) queueAppend(message *raftpb.Message) {
 			r.election.RecordSupport(time.Now())
 		}
 	}
-	var snapshot *stagedSnapshot
+	var snapshot *store.StagedSnapshot
 	if !raft.IsEmptySnap(message.GetSnapshot()) {
 		snapshot, r.offeredSnapshot = r.offeredSnapshot, nil
 	}

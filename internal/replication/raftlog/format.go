@@ -55,8 +55,8 @@ type Metadata struct {
 	RaftID, Term, Vote, Commit uint64
 	// Horizon is the highest term whose election the replica has enabled.
 	Horizon uint64
-	// StateGeneration names the state database that the log continues.
-	StateGeneration uint64
+	// StateNumber names the state database that the log continues.
+	StateNumber uint64
 }
 
 type salt [8]byte
@@ -85,7 +85,7 @@ type record struct {
 
 func (r *record) listHeaderFields() [bodyHeaderSize / 8]*uint64 {
 	m := &r.metadata
-	return [...]*uint64{&m.RaftID, &m.Term, &m.Vote, &m.Commit, &m.Horizon, &m.StateGeneration, &r.base.Term, &r.base.Index, &r.firstIndex}
+	return [...]*uint64{&m.RaftID, &m.Term, &m.Vote, &m.Commit, &m.Horizon, &m.StateNumber, &r.base.Term, &r.base.Index, &r.firstIndex}
 }
 
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, crcTable) }

@@ -312,3 +312,9 @@ func (l *Log) Close() (err error) {
 	}
 	return err
 }
+
+// HasEntry reports whether the entry at index, which may be the base, has term.
+func (l *Log) HasEntry(index, term uint64) bool {
+	actualTerm, err := l.Term(index)
+	return err == nil && actualTerm == term
+}

@@ -126,7 +126,7 @@ func (x *RepairRangeRequest) GetFirstKey() []byte {
 // Consecutive keys with their values. The range ends early before a damaged block.
 type RepairRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Encoded as in internal/replication/chunk.go.
+	// Encoded as in internal/replication/store/chunk.go.
 	Mutations []byte `protobuf:"bytes,1,opt,name=mutations,proto3" json:"mutations,omitempty"`
 	// The first_key of the next range. Empty if no key follows.
 	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
@@ -367,7 +367,7 @@ func (x *RepairValuesRequest) GetRaftIds() []uint64 {
 
 type RepairValues struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Encoded as in internal/replication/chunk.go.
+	// Encoded as in internal/replication/store/chunk.go.
 	Mutations []byte `protobuf:"bytes,1,opt,name=mutations,proto3" json:"mutations,omitempty"`
 	// The requested keys that are neither in mutations nor known to be absent.
 	UnreadableKeys [][]byte `protobuf:"bytes,2,rep,name=unreadable_keys,json=unreadableKeys,proto3" json:"unreadable_keys,omitempty"`

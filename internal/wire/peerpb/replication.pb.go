@@ -825,7 +825,7 @@ type ReplicationSnapshotChunk struct {
 	Base *ReplicationSnapshotCursor `protobuf:"bytes,7,opt,name=base,proto3" json:"base,omitempty"`
 	// The chunk starts at the lowest key, not at the cursor.
 	IsRestart bool `protobuf:"varint,8,opt,name=is_restart,json=isRestart,proto3" json:"is_restart,omitempty"`
-	// Encoded as in internal/replication/chunk.go.
+	// Encoded as in internal/replication/store/chunk.go.
 	Mutations []byte `protobuf:"bytes,9,opt,name=mutations,proto3" json:"mutations,omitempty"`
 	// The receiver's applied state after this chunk.
 	Applied        *ReplicationAppliedState `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`

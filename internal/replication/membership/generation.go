@@ -1,0 +1,31 @@
+package membership
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+)
+
+// Generation identifies one history of a group. Number is 0 until the first rebuild.
+type Generation struct{ Number, GroupID uint64 }
+
+// Compare orders generations. The group ID decides between concurrent rebuilds, but not between
+// two foundings: a stray disk of an abandoned founding must not supersede the working group.
+func (g Generation) Compare(other Generation) int {
+	if g.Number != other.Number || g.Number == 0 {
+		return cmp.Compare(g.Number, other.Number)
+	}
+	return cmp.Compare(g.GroupID, other.GroupID)
+}
+
+// NewGeneration returns a generation above previousNumber. The clock also orders it
+// after earlier ones of which no reachable node knows.
+func NewGeneration(previousNumber uint64) Generation {
+	return Generation{Number: max(previousNumber+1, uint64(time.Now().UnixMilli())), GroupID: NewRandomID()}
+}
+
+// GetGeneration returns the zero Generation for a nil membership.
+func GetGeneration(membership *peerpb.ReplicationMembership) Generation {
+	return Generation{Number: membership.GetGeneration(), GroupID: membership.GetGroupId()}
+}
