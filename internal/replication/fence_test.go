@@ -114,12 +114,12 @@ func TestRolledBackVotersFenceWhatTheyMayHaveForgottenBeforeTheyElectALeader(t *
 	})
 }
 
-type distrustingHistory struct {
+type invalidationCounter struct {
 	store.NoHistory
 	isDistrusted atomic.Bool
 }
 
-func (h *distrustingHistory) DistrustRecentRecords() error {
+func (h *invalidationCounter) InvalidateUnfinalizedSegments() error {
 	h.isDistrusted.Store(true)
 	return nil
 }
@@ -130,7 +130,7 @@ func TestReplicaGivesUpCommandsThatRolledBackVotersHaveForgotten(t *testing.T) {
 			runCluster(t, 5, func(c *cluster) {
 				c.forgetUnconfirmedCommands(c.recordFences())
 				c.propose(c.waitLeader(1, 2, 3, 4), commandCount)
-				history := &distrustingHistory{}
+				history := &invalidationCounter{}
 				c.configure = func(_ int, config *Config) { config.History = history }
 				c.start(0)
 				c.getGroup(0).SetWitnessed(Checkpoint{})

@@ -227,9 +227,9 @@ type coarseMachine struct{ recordMachine }
 
 func (coarseMachine) ListLaterWrites(command []byte) []KeySpan {
 	if string(command) < "r4" {
-		return []KeySpan{{nil, []byte{0xff}}}
+		return []KeySpan{{Lower: nil, Upper: []byte{0xff}}}
 	}
-	return []KeySpan{{nil, []byte("r")}, {[]byte("r4"), []byte{0xff}}}
+	return []KeySpan{{Lower: nil, Upper: []byte("r")}, {Lower: []byte("r4"), Upper: []byte{0xff}}}
 }
 
 func runCoarseCluster(t *testing.T, test func(c *cluster)) {

@@ -145,7 +145,7 @@ func TestMembershipFollowsSetMembers(t *testing.T) {
 				})
 				actual := applied.GetMembership().GetMembers()
 				return err == nil && len(actual) == len(members) && !slices.ContainsFunc(actual, func(member *peerpb.ReplicationMember) bool {
-					return !slices.Contains(members, Member{membership.GetIdentity(member), !member.GetIsVoter()})
+					return !slices.Contains(members, Member{Identity: membership.GetIdentity(member), NonVoting: !member.GetIsVoter()})
 				})
 			})
 			c.checkConverged()

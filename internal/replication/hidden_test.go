@@ -46,7 +46,9 @@ func (bodyMachine) ListKeyRanges() []KeyRange {
 	return []KeyRange{{Lower: []byte("b"), Upper: []byte("c"), IsWriteOnce: true, ListKeys: listKeys}}
 }
 
-func (bodyMachine) ListWrites([]byte) []KeySpan { return []KeySpan{{[]byte("a"), []byte("d")}} }
+func (bodyMachine) ListWrites([]byte) []KeySpan {
+	return []KeySpan{{Lower: []byte("a"), Upper: []byte("d")}}
+}
 
 // Every replica has a large table and a later one of one block, both without parity, as format 1 left them.
 func TestDamageThatNoReplicaCanReadPastIsRepaired(t *testing.T) {

@@ -62,7 +62,7 @@ type soleReplica struct {
 type syncedHistory struct{ *segment.Store }
 
 func (syncedHistory) IsHeldByMajority([]network.Identity) bool { return true }
-func (syncedHistory) DistrustRecentRecords() error             { return nil }
+func (syncedHistory) InvalidateUnfinalizedSegments() error     { return nil }
 func (syncedHistory) PrepareSnapshot(context.Context, pebble.Reader, []network.Identity) error {
 	return errors.ErrUnsupported
 }

@@ -18,8 +18,8 @@ import (
 // Bids can be spread over an hour of small open rounds, each of which costs a round trip.
 const prefetchWorkerCount = 32
 
-// DistrustRecentRecords implements replication.History.
-func (s *Repairer) DistrustRecentRecords() error { return s.store.InvalidateUnfinalizedSegments() }
+// InvalidateUnfinalizedSegments implements replication.History.
+func (s *Repairer) InvalidateUnfinalizedSegments() error { return s.store.InvalidateUnfinalizedSegments() }
 
 // PrepareSnapshot implements replication.History.
 //

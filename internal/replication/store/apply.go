@@ -79,8 +79,8 @@ func (s *Store) ReplaceState(state *State) (deletePrevious func()) {
 	previous.fail(ErrReplaced)
 	return func() {
 		// The next start removes whatever an error leaves.
-		if err := errors.Join(previous.Close(), s.DeleteState(previous.Number)); err != nil {
-			s.logger.Warn("delete obsolete state database", "number", previous.Number, "error", err)
+		if err := errors.Join(previous.Close(), s.DeleteState(previous.number)); err != nil {
+			s.logger.Warn("delete obsolete state database", "number", previous.number, "error", err)
 		}
 	}
 }

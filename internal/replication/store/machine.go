@@ -53,9 +53,9 @@ type History interface {
 	// it may vote with state, which came from a peer. voters are those of state's
 	// membership, and may include this node. After an error state is not used.
 	PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity) error
-	// DistrustRecentRecords precedes PrepareSnapshot if state may lack commands that this replica
+	// InvalidateUnfinalizedSegments precedes PrepareSnapshot if state may lack commands that this replica
 	// has applied. What those can have written must be verified before it is used again.
-	DistrustRecentRecords() error
+	InvalidateUnfinalizedSegments() error
 	// IsHeldByMajority reports whether a majority of voters is known to hold every
 	// part of the history. A working voter is removed only then. It must not block.
 	IsHeldByMajority(voters []network.Identity) bool
@@ -64,8 +64,8 @@ type History interface {
 // NoHistory is the History of a state machine that keeps everything in the state database.
 type NoHistory struct{}
 
-func (NoHistory) Sync() error                  { return nil }
-func (NoHistory) DistrustRecentRecords() error { return nil }
+func (NoHistory) Sync() error                          { return nil }
+func (NoHistory) InvalidateUnfinalizedSegments() error { return nil }
 func (NoHistory) PrepareSnapshot(context.Context, pebble.Reader, []network.Identity) error {
 	return nil
 }
@@ -74,7 +74,7 @@ func (NoHistory) IsHeldByMajority([]network.Identity) bool { return true }
 // PrepareHistory lets the history catch up with a state that came from a peer.
 func (s *Store) PrepareHistory(ctx context.Context, state *State, applied *peerpb.ReplicationAppliedState) error {
 	if recovery.IsExternalFenceBetween(s.ReadApplied().GetTerm(), applied.GetTerm()) {
-		if err := s.history.DistrustRecentRecords(); err != nil {
+		if err := s.history.InvalidateUnfinalizedSegments(); err != nil {
 			return err
 		}
 	}

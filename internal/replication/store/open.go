@@ -178,7 +178,7 @@ func (s *Store) openAndLoad(maxRepairedFileSize int64) (err error) {
 	if err := s.alignLog(applied); err != nil {
 		return err
 	}
-	keptNames := []string{GetStateName(s.state.Number), GetStateName(s.state.Number + 1)}
+	keptNames := []string{GetStateName(s.state.number), GetStateName(s.state.number + 1)}
 	if err := s.removeDirectories(s.getPath(currentName), statePrefix, keptNames...); err != nil {
 		return err
 	}

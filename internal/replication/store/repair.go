@@ -122,7 +122,7 @@ func (s *Store) replaceLog(moveFiles func(names ...string) error) (err error) {
 			metadata = run.GetMetadata()
 		}
 	}
-	metadata.RaftID, metadata.StateNumber = membership.NewRejoinID(applied.GetMembership()), s.state.Number
+	metadata.RaftID, metadata.StateNumber = membership.NewRejoinID(applied.GetMembership()), s.state.number
 	if err := moveFiles(currentName, logName); err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func (*RestartError) Error() string { return "replica restarts" }
 
 // PrepareRestart makes the change of restart, while no replica runs.
 func (s *Store) PrepareRestart(restart *RestartError) (err error) {
-	if s.log.GetMetadata().StateNumber != s.state.Number {
+	if s.log.GetMetadata().StateNumber != s.state.number {
 		// The replica stopped between storing a snapshot and installing it.
 		err = s.Reopen()
 	}
