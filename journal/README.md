@@ -157,11 +157,15 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [silent-nodes](silent-nodes.md) | Passing many silent nodes | |
 | [proxies](proxies.md) | Clients behind proxies, and one table of retry rules | |
 | [typescript-sdk](typescript-sdk.md) | Where the TypeScript SDK spends its time | |
-| [bid-stream](bid-stream.md) | Bids from any language, and bids for a due round | |
+| [bid-stream](bid-stream.md) | Bids from any language, and bids for a due round | In part: the order of bids, by [session-order](session-order.md) |
 | [stream-cursor](stream-cursor.md) | A cursor that is never ahead of its output | |
 | [credentials](credentials.md) | Delegating and replacing the exchange's key | |
 | [drand-chain-index](drand-chain-index.md) | Finding an epoch from a drand chain hash | |
 | [node-transport](node-transport.md) | The TypeScript SDK's connections in Node | |
+| [session-order](session-order.md) | Ordering a trader's bids without a round trip for each | |
+| [session-journal](session-journal.md) | Client IDs that survive a trader's crash | |
+| [next-round](next-round.md) | The first round that a bid can still reach | |
+| [bid-list](bid-list.md) | A trader's list of its bids | |
 | [send-margin](send-margin.md) | How long before its trigger time a client stops sending a bid | |
 
 ## Operations
@@ -379,6 +383,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A trader list took any second column for the rate](bugs/second-column-taken-for-the-rate.md)
 - [Liars stretched a ten-minute backlog beyond 3 s](bugs/selective-liars.md)
 - [A round got a late opening time from the clock query of the round before](bugs/serial-clock-queries.md)
+- [A session's bids were out of order after a recovery](bugs/session-order-after-a-recovery.md)
 - [A slow or partly dead DNS kept restarted nodes out](bugs/slow-dns-keeps-nodes-out.md)
 - [Stale nodes made a client deny a market or a scheduled round](bugs/stale-nodes-denied-markets-and-rounds.md)
 - [`+N` and `latest` selected a closed or old round](bugs/stale-relative-rounds.md)
