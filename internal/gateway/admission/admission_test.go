@@ -199,15 +199,19 @@ func TestLowSpaceRefusesOnlyNewBids(t *testing.T) {
 	cluster := bidlogtest.NewCluster(t)
 	trader := cluster.EnrollTrader("trader", 0)
 	admitter, _, _ := newAdmitter(t, cluster)
+	// A batch reads the space also after its last verdict.
+	var space atomic.Pointer[Space]
+	space.Store(&Space{})
+	admitter.GetSpace = func() Space { return *space.Load() }
 	encapsulation := cluster.NewSealer(9).Encapsulate(trader)
 	first, second := getBytes(cluster.Seal(encapsulation, bid.ID{1}, nil)), getBytes(cluster.Seal(encapsulation, bid.ID{2}, nil))
 	requireVerdicts(t, admitter, first, stored)
-	admitter.GetSpace = func() Space { return Space{IsLow: true} }
+	space.Store(&Space{IsLow: true})
 	requireVerdicts(t, admitter, first, stored)
 	requireVerdicts(t, admitter, second, bidlog.VerdictLowOnSpace)
-	admitter.GetSpace = func() Space { return Space{LastRound: 8} }
+	space.Store(&Space{LastRound: 8})
 	requireVerdicts(t, admitter, second, bidlog.VerdictLowOnSpace)
-	admitter.GetSpace = func() Space { return Space{LastRound: 9} }
+	space.Store(&Space{LastRound: 9})
 	requireVerdicts(t, admitter, second, stored)
 }
 
