@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -47,11 +46,25 @@ func (t *Target) DeriveKey(pairingValue *bls12381.GT, trader network.Identity, p
 	secret := pairingValue.Bytes()
 	info := digest.New("tuvalo/bid-key/v1").AddFixed(t.NetworkID[:]).AddFixed(t.EpochHash[:]).AddUint64(uint64(t.Round)).
 		AddFixed(trader[:]).AddFixed(point[:]).Sum()
-	key, err := hkdf.Key(sha256.New, secret[:], nil, string(info[:]), len(Key{}))
-	if err != nil {
-		panic(err) // Key fails only for an output longer than 255 hashes.
+	// This is HKDF without a salt, for one block. Package hkdf would allocate 2 kB for each bid after the trigger.
+	extracted := computeHMAC([sha256.Size]byte{}, secret[:])
+	expansion := [len(info) + 1]byte{len(info): 1}
+	copy(expansion[:], info[:])
+	return computeHMAC(extracted, expansion[:])
+}
+
+// computeHMAC returns HMAC-SHA256 (RFC 2104). It does not allocate for a message up to the size of a pairing value.
+func computeHMAC(key [sha256.Size]byte, message []byte) (sum [sha256.Size]byte) {
+	for _, pad := range [...]byte{0x36, 0x5c} {
+		input := make([]byte, sha256.BlockSize, sha256.BlockSize+bls12381.SizeOfGT)
+		copy(input, key[:])
+		for i := range input {
+			input[i] ^= pad
+		}
+		sum = sha256.Sum256(append(input, message...))
+		message = sum[:]
 	}
-	return Key(key)
+	return sum
 }
 
 func (k *Key) newCipher() cipher.AEAD {

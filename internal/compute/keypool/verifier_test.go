@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -192,36 +191,4 @@ func TestRequestsBeyondTheStagingLimitWaitForTheRoundKey(t *testing.T) {
 	release()
 	_, err = pool.ReserveStaging(t.Context(), 1, failWait)
 	require.NoError(t, err)
-}
-
-// BenchmarkVerifiedRound times the client's part of a round of 14,000 bids on all cores. The first two
-// metrics are the time multiplied by the cores, per bid, and the tail lasts from the last key to the verdict.
-func BenchmarkVerifiedRound(b *testing.B) {
-	const distinctCount, bidCount = 500, 14_000
-	f := newRoundFixture(b, runtime.GOMAXPROCS(0), distinctCount)
-	encapsulations, values := bytes.Repeat(f.encapsulations, bidCount/distinctCount), bytes.Repeat(f.values, bidCount/distinctCount)
-	var before, after, tail time.Duration
-	for b.Loop() {
-		start, v := time.Now(), f.pool.NewVerifier(f.target)
-		v.AddEncapsulations(b.Context(), livePriority, encapsulations)
-		require.NoError(b, f.pool.StartJob(b.Context(), Priority{}, 1, func(int) {}).Wait())
-		trigger := time.Now()
-		v.StartPairings(b.Context(), livePriority, f.opener)
-		require.NoError(b, f.pool.RunRanges(b.Context(), livePriority.WithSequence(1), bidCount, VerifyBatchSize, func(first, end int) {
-			keys, err := v.DeriveKeys(first, values[first*ValueSize:end*ValueSize], 0)
-			for offset := 0; err == nil && offset < len(keys); offset++ {
-				_, err = f.bids[(first+offset)%distinctCount].Decrypt(keys[offset])
-			}
-			assert.NoError(b, err)
-		}))
-		lastKey := time.Now()
-		corrections, err := v.Verify(b.Context(), livePriority)
-		before, after, tail = before+trigger.Sub(start), after+time.Since(trigger), tail+time.Since(lastKey)
-		require.NoError(b, err)
-		require.Empty(b, corrections)
-	}
-	perBid := float64(f.pool.threadCount) / float64(b.N*bidCount)
-	b.ReportMetric(float64(before.Microseconds())*perBid, "µs/bid-before-trigger")
-	b.ReportMetric(float64(after.Microseconds())*perBid, "µs/bid-after-trigger")
-	b.ReportMetric(float64(tail.Microseconds())/float64(b.N), "µs/tail")
 }

@@ -1,0 +1,21 @@
+package bid
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func FuzzComputeHMAC(f *testing.F) {
+	for _, size := range []int{0, 33, 576, 577} {
+		f.Add(make([]byte, size))
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		key := sha256.Sum256(message)
+		expected := hmac.New(sha256.New, key[:])
+		expected.Write(message)
+		require.Equal(t, [sha256.Size]byte(expected.Sum(nil)), computeHMAC(key, message))
+	})
+}
