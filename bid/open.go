@@ -25,15 +25,19 @@ type Point [96]byte
 // it can run before the trigger. valid[i] is false if U is the identity, off the
 // curve, outside the subgroup or not canonical.
 func DecodePoints(bids []*Sealed) (points []Point, valid []bool) {
-	encoded, decoded := make([][48]byte, len(bids)), make([]bls12381.G1Affine, len(bids))
-	for i, sealed := range bids {
-		encoded[i] = sealed.Point
+	// Bids that share an encapsulation share its decoding.
+	encoded, positions := make([][48]byte, 0, len(bids)), make(map[network.G1]int, len(bids))
+	for _, sealed := range bids {
+		if _, found := positions[sealed.Point]; !found {
+			positions[sealed.Point], encoded = len(encoded), append(encoded, sealed.Point)
+		}
 	}
+	decoded, isDecoded := make([]bls12381.G1Affine, len(encoded)), make([]bool, len(encoded))
+	pairing.DecodePoints(encoded, decoded, isDecoded)
 	points, valid = make([]Point, len(bids)), make([]bool, len(bids))
-	pairing.DecodePoints(encoded, decoded, valid)
-	for i := range points {
-		if valid[i] {
-			points[i] = decoded[i].RawBytes()
+	for i, sealed := range bids {
+		if position := positions[sealed.Point]; isDecoded[position] {
+			points[i], valid[i] = decoded[position].RawBytes(), true
 		}
 	}
 	return points, valid

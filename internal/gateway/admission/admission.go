@@ -79,6 +79,7 @@ type Admitter struct {
 	window    *window
 	sequencer *sequencer
 	catchUps  sharedCatchUps
+	points    pointCache
 	// probeDuration is the time.Duration that the latest successful probe took.
 	probeDuration atomic.Int64
 	// limitedAt is when a bid was last shed while the window was full.

@@ -97,7 +97,7 @@ func (a *Admitter) checkBids(outcomes []*Outcome) {
 		bids[i] = outcome.Sealed
 	}
 	signatureErrors := bid.VerifySignatures(bids, a.Chain.MarketID)
-	points, hasValidPoint := bid.DecodePoints(bids)
+	points, hasValidPoint := a.points.decodePoints(bids)
 	for i, outcome := range outcomes {
 		outcome.Hash, outcome.Point = outcome.Sealed.ComputeHash(), points[i]
 		if err := signatureErrors[i]; err != nil {
