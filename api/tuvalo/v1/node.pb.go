@@ -156,7 +156,7 @@ type NodeStatus struct {
 	Anchors *AnchorStatus `protobuf:"bytes,81,opt,name=anchors,proto3" json:"anchors,omitempty"`
 	// Gateways: released rounds that are not closed, and so cannot open.
 	UnclosedRoundCount uint64 `protobuf:"varint,82,opt,name=unclosed_round_count,json=unclosedRoundCount,proto3" json:"unclosed_round_count,omitempty"`
-	// The code that opens bids: "avx512", "avx2", or the several times slower "gnark-crypto". Gateways only.
+	// The code that opens bids: "avx512", "avx512-float", "avx2", or the several times slower "gnark-crypto". Gateways only.
 	PairingKernel string `protobuf:"bytes,42,opt,name=pairing_kernel,json=pairingKernel,proto3" json:"pairing_kernel,omitempty"`
 	// What an operator should correct, although the node does its job.
 	Warnings []string `protobuf:"bytes,43,rep,name=warnings,proto3" json:"warnings,omitempty"`

@@ -19,7 +19,7 @@ func DecodeConfirmed(encoded [][48]byte) []bls12381.G1Affine {
 // PairConfirmed is Pair, with one more pairing by gnark-crypto that confirms the results.
 func (f *Fixed) PairConfirmed(points []bls12381.G1Affine, results []bls12381.GT) {
 	f.Pair(points, results)
-	count := countAccelerated(len(points))
+	count := countKernelPairings(len(points))
 	f.correctResults(points[:count], results[:count])
 }
 

@@ -29,14 +29,27 @@ const Reference = "gnark-crypto"
 // accelerated is the fastest kernel that this build and CPU can run, or nil if there is none.
 var accelerated = cmp.Or(kernel.Supported...)
 
-// countAccelerated returns how many of count points go to the kernel. A batch takes the same time
-// however few lanes are filled, which is longer than gnark-crypto takes for one point.
-func countAccelerated(count int) int {
+// A batch takes the same time however few lanes are filled. So the kernel gets
+// the last points of a call only if they are enough to make it faster than gnark-crypto.
+
+func countKernelPairings(count int) int {
+	const minPairingCount = 2
 	if accelerated == nil {
 		return 0
 	}
-	if count%accelerated.LaneCount == 1 {
-		return count - 1
+	return dropSmallRemainder(count, minPairingCount)
+}
+
+func countKernelDecodings(count int) int {
+	if accelerated == nil {
+		return 0
+	}
+	return dropSmallRemainder(count, accelerated.MinDecodeCount)
+}
+
+func dropSmallRemainder(count, minRemainder int) int {
+	if remainder := count % accelerated.LaneCount; remainder < minRemainder {
+		return count - remainder
 	}
 	return count
 }
@@ -67,7 +80,7 @@ func DecodePoints(encoded [][48]byte, points []bls12381.G1Affine, valid []bool) 
 	if len(points) != len(encoded) || len(valid) != len(encoded) {
 		panic(fmt.Sprintf("pairing: %d encodings for %d points and %d flags", len(encoded), len(points), len(valid)))
 	}
-	count := countAccelerated(len(encoded))
+	count := countKernelDecodings(len(encoded))
 	if count > 0 {
 		accelerated.DecodePoints(encoded[:count], points[:count], valid[:count])
 	}
@@ -105,7 +118,7 @@ func (f *Fixed) Pair(points []bls12381.G1Affine, results []bls12381.GT) {
 	if len(results) != len(points) {
 		panic(fmt.Sprintf("pairing: %d points for %d results", len(points), len(results)))
 	}
-	count := countAccelerated(len(points))
+	count := countKernelPairings(len(points))
 	if count > 0 {
 		for _, i := range f.pairAccelerated(points[:count], results[:count]) {
 			results[i] = f.PairReference(&points[i])

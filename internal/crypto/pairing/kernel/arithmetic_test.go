@@ -154,6 +154,7 @@ func FuzzArithmetic(f *testing.F) {
 	f.Add(uint64(0), make([]byte, 8*maxLimbCount))
 	f.Fuzz(func(t *testing.T, seed uint64, prefix []byte) {
 		checkArithmetic(t, engineAVX512, seed, prefix)
+		checkArithmetic(t, engineFloat512, seed, prefix)
 		checkArithmetic(t, engineAVX2, seed, prefix)
 	})
 }
@@ -181,12 +182,13 @@ func checkConversion[E any](t *testing.T, e *engine[E]) {
 // getLane is the oracle of the other tests, so this one checks it with big integers.
 func TestConversionMatchesBigIntegers(t *testing.T) {
 	checkConversion(t, engineAVX512)
+	checkConversion(t, engineFloat512)
 	checkConversion(t, engineAVX2)
 }
 
 func checkAlignment[E any](t *testing.T, e *engine[E], constants ...any) {
 	p, d := e.newPairerGroup()[0], e.newDecoder()
-	for _, pointer := range append(constants, p.arithmetic, p.pairerState, d.decoderState) {
+	for _, pointer := range append(constants, p.arithmetic, p.pairerState, d.decoderState, e.newPackedMultiplier().packedState) {
 		if offset := reflect.ValueOf(pointer).Pointer() % uintptr(8*e.laneCount); offset != 0 {
 			t.Errorf("%s: %T starts %d bytes into a vector", e.name, pointer, offset)
 		}
@@ -195,5 +197,6 @@ func checkAlignment[E any](t *testing.T, e *engine[E], constants ...any) {
 
 func TestVectorsAreAligned(t *testing.T) {
 	checkAlignment(t, engineAVX512, integerConstantsAVX512, floatConstantsAVX512)
+	checkAlignment(t, engineFloat512, integerConstantsFloat512, floatConstantsFloat512)
 	checkAlignment(t, engineAVX2, integerConstantsAVX2, floatConstantsAVX2)
 }

@@ -52,5 +52,6 @@ func benchmarkEngine[E any](b *testing.B, e *engine[E]) {
 // BenchmarkKernel times each operation on all lanes: eight with AVX-512 and four with AVX2.
 func BenchmarkKernel(b *testing.B) {
 	b.Run(engineAVX512.name, func(b *testing.B) { benchmarkEngine(b, engineAVX512) })
+	b.Run(engineFloat512.name, func(b *testing.B) { benchmarkEngine(b, engineFloat512) })
 	b.Run(engineAVX2.name, func(b *testing.B) { benchmarkEngine(b, engineAVX2) })
 }

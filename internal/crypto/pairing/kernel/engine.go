@@ -8,29 +8,42 @@ import (
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+	"github.com/klauspost/cpuid/v2"
 )
 
 // engine binds the algorithms to the arithmetic of one instruction set.
 type engine[E any] struct {
 	*converter
-	name          string
-	isSupported   bool
-	newArithmetic func() arithmetic[E]
+	name           string
+	isSupported    bool
+	minDecodeCount int
+	newArithmetic  func() arithmetic[E]
 }
 
 var (
 	engineAVX512 = &engine[elementAVX512]{
-		newConverter(layoutAVX512), "avx512", archsimd.X86.AVX512(),
-		func() arithmetic[elementAVX512] { return new(scratchAVX512) },
+		converter: newConverter(layoutAVX512), name: "avx512", isSupported: archsimd.X86.AVX512(), minDecodeCount: 2,
+		newArithmetic: func() arithmetic[elementAVX512] { return new(scratchAVX512) },
+	}
+	engineFloat512 = &engine[elementFloat512]{
+		converter: newConverter(layoutFloat512), name: "avx512-float", isSupported: archsimd.X86.AVX512(), minDecodeCount: 3,
+		newArithmetic: func() arithmetic[elementFloat512] { return new(scratchFloat512) },
 	}
 	engineAVX2 = &engine[elementAVX2]{
-		newConverter(layoutAVX2), "avx2", archsimd.X86.AVX2() && archsimd.X86.FMA(),
-		func() arithmetic[elementAVX2] { return new(scratchAVX2) },
+		converter: newConverter(layoutAVX2), name: "avx2", isSupported: archsimd.X86.AVX2() && archsimd.X86.FMA(), minDecodeCount: 3,
+		newArithmetic: func() arithmetic[elementAVX2] { return new(scratchAVX2) },
 	}
 )
 
 func init() {
-	engineAVX512.register()
+	// engineAVX512 depends on VPMULLQ, which is slow on Intel CPUs. See journal/pairing-kernel-choice.md.
+	if cpuid.CPU.VendorID == cpuid.Intel {
+		engineFloat512.register()
+		engineAVX512.register()
+	} else {
+		engineAVX512.register()
+		engineFloat512.register()
+	}
 	engineAVX2.register()
 }
 
@@ -62,8 +75,9 @@ func (e *engine[E]) register() {
 	}}
 	packedMultipliers := sync.Pool{New: func() any { return e.newPackedMultiplier() }}
 	Supported = append(Supported, &Kernel{
-		Name:      e.name,
-		LaneCount: e.laneCount,
+		Name:           e.name,
+		LaneCount:      e.laneCount,
+		MinDecodeCount: e.minDecodeCount,
 		DecodePoints: func(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool) {
 			d := decoders.Get().(*decoder[E])
 			defer decoders.Put(d)

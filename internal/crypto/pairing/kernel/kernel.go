@@ -5,6 +5,7 @@
 // AVX-512 an element has seven signed 55-bit limbs. A sum of limb products is computed modulo 2^64 by
 // integer multiplication and approximately by float64 FMA, and the two determine it exactly. With AVX2
 // an element has eight signed 49-bit limbs in floats, and two FMAs split each limb product exactly.
+// Intel CPUs use that form with AVX-512 too.
 //
 // Every element outside the generated code is reduced: its limbs are balanced, and its value is between
 // -p and p. The generator proves that each function keeps this invariant.
@@ -57,6 +58,9 @@ type Kernel struct {
 
 	// LaneCount is the number of points that the kernel processes at once.
 	LaneCount int
+
+	// MinDecodeCount is the smallest number of points that DecodePoints parses faster than gnark-crypto does.
+	MinDecodeCount int
 
 	// DecodePoints parses compressed G1 points. valid[i] is false, and points[i] is the identity, if
 	// encoded[i] is the identity, off the curve, outside the subgroup or not canonical.

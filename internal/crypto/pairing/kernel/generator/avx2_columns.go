@@ -46,8 +46,9 @@ func (e floatEmitter) accumulateProduct(c *column, x, y exact) {
 
 // finishChain moves the chain in progress into c.low and c.high.
 func (e floatEmitter) finishChain(c *column) {
-	c.chainLow.code += ".AsUint64x4()"
-	c.chainHigh.code += ".AsUint64x4()"
+	conversion := ".As" + e.getVectorType(false) + "()"
+	c.chainLow.code += conversion
+	c.chainHigh.code += conversion
 	*c = column{low: e.add(c.low, c.chainLow), high: e.add(c.high, c.chainHigh)}
 }
 
@@ -72,6 +73,6 @@ func (e floatEmitter) getBalancedLimb(x exact) (limb, biased exact) {
 		x = e.setOffset(x, 1<<63+half)
 	}
 	const exponent = 1 << (significandBits - 1) // As a float, 2^52 + n has the bit pattern of 2^52, or n.
-	return e.defineAs(exact{bound: powerOfTwo(e.limbBits - 1), isFloat: true}, "%s.And(%s).Or(%s).AsFloat64x4().Sub(%s)",
-		x.code, e.loadMask().code, e.loadInteger(int64(math.Float64bits(exponent))), e.loadFloat(exponent+float64(half))), x
+	return e.defineAs(exact{bound: powerOfTwo(e.limbBits - 1), isFloat: true}, "%s.And(%s).Or(%s).As%s().Sub(%s)",
+		x.code, e.loadMask().code, e.loadInteger(int64(math.Float64bits(exponent))), e.getVectorType(true), e.loadFloat(exponent+float64(half))), x
 }

@@ -169,13 +169,14 @@ func (e mixedEmitter) reduce(z *operand, x limbReader) {
 		}
 	}
 
-	getFactor := memoize(func(i int) estimate { return e.convert(factors[i]) })
-	splitColumn := func(j int) (quotient, excess exact) {
-		for i := range factors {
-			highs[j] = e.accumulateHigh(highs[j], e.loadScaledEstimate(rows[i][j]), getFactor(i))
+	// Going by rows interleaves the seven chains of FMAs, which hides their latency.
+	for i, factor := range factors {
+		converted := e.convert(factor)
+		for _, j := range moveToFront(e.limbCount, e.topLimb) {
+			highs[j] = e.accumulateHigh(highs[j], e.loadScaledEstimate(rows[i][j]), converted)
 		}
-		return e.split(lows[j], highs[j])
 	}
+	splitColumn := func(j int) (quotient, excess exact) { return e.split(lows[j], highs[j]) }
 	top, lastExcess := splitColumn(e.topLimb)
 	top = e.add(top, x(e.getColumnCount()))
 	quotient, excess := splitColumn(0)

@@ -40,7 +40,6 @@ type arithmetic interface {
 	multiply2(z []*operand, x []limbReader)
 	square2(z []*operand, x []limbReader)
 	reduce(z *operand, x limbReader)
-	transpose(rows []string) (columns []string)
 }
 
 // primitive is an unrolled function that formulas call. Each input is a combination, which the

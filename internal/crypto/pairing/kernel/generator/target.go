@@ -37,7 +37,12 @@ var (
 		newArithmetic: func(e *emitter) arithmetic { return floatEmitter{e} },
 	}, 0.875)
 
-	targets = []*target{avx512Target, avx2Target}
+	// float512Target is the arithmetic of avx2Target on the eight lanes of AVX-512.
+	float512Target = newTarget(target{
+		name: "Float512", laneCount: 8, limbBits: 49, integerType: "uint64", elementType: "float64", newArithmetic: avx2Target.newArithmetic,
+	}, 0.875)
+
+	targets = []*target{avx512Target, float512Target, avx2Target}
 )
 
 // newTarget completes t. A reduced element has a magnitude of up to about modulusFraction·p.

@@ -26,6 +26,7 @@ type rowLocator func(parameter string, firstLimb, row int) string
 
 func (p *program) emitTransposition(locateOutput, locateInput rowLocator) string {
 	e := newEmitter(p)
+	transpose := map[int]func(rows []string) []string{4: e.transpose4, 8: e.transpose8}[p.laneCount]
 	e.printf("for i := range uint(12) {")
 	for firstLimb := 0; firstLimb < p.limbCount; firstLimb += p.laneCount {
 		rows := make([]string, p.laneCount)
@@ -36,7 +37,7 @@ func (p *program) emitTransposition(locateOutput, locateInput rowLocator) string
 				rows[i] = e.define("archsimd.%s{}", e.getVectorType(false))
 			}
 		}
-		for i, row := range e.newArithmetic(e).transpose(rows) {
+		for i, row := range transpose(rows) {
 			if address := locateOutput("z", firstLimb, i); address != "" {
 				e.printf("%s.Store(%s)", row, address)
 			} else {
@@ -48,8 +49,8 @@ func (p *program) emitTransposition(locateOutput, locateInput rowLocator) string
 	return e.getText()
 }
 
-// transpose separates the even and the odd entries of the 64, three times.
-func (e mixedEmitter) transpose(rows []string) []string {
+// transpose8 separates the even and the odd entries of the 64, three times.
+func (e *emitter) transpose8(rows []string) []string {
 	even, odd := e.define("archsimd.LoadUint64x8(&evenIndexes)"), e.define("archsimd.LoadUint64x8(&oddIndexes)")
 	for range 3 {
 		next := make([]string, len(rows))
@@ -62,8 +63,8 @@ func (e mixedEmitter) transpose(rows []string) []string {
 	return rows
 }
 
-// transpose transposes the four blocks of 2 by 2, and then exchanges two of them.
-func (e floatEmitter) transpose(rows []string) []string {
+// transpose4 transposes the four blocks of 2 by 2, and then exchanges two of them.
+func (e *emitter) transpose4(rows []string) []string {
 	columns := make([]string, len(rows))
 	for i, method := range []string{"InterleaveLoGrouped", "InterleaveHiGrouped"} {
 		upper, lower := e.define("%s.%s(%s)", rows[0], method, rows[1]), e.define("%s.%s(%s)", rows[2], method, rows[3])

@@ -244,7 +244,7 @@ export type NodeStatus = Message<"tuvalo.v1.NodeStatus"> & {
   unclosedRoundCount: bigint;
 
   /**
-   * The code that opens bids: "avx512", "avx2", or the several times slower "gnark-crypto". Gateways only.
+   * The code that opens bids: "avx512", "avx512-float", "avx2", or the several times slower "gnark-crypto". Gateways only.
    *
    * @generated from field: string pairing_kernel = 42;
    */
