@@ -23,6 +23,8 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [pairing-limbs](pairing-limbs.md) | The number format of the AVX-512 kernel | In part: AVX2, by [pairing-avx2](pairing-avx2.md) |
 | [pairing-tuning](pairing-tuning.md) | Tuning that kernel, and its roofline | In part: shared inversions, by [opening-timeline](opening-timeline.md) |
 | [pairing-avx2](pairing-avx2.md) | The AVX2 kernel | |
+| [pairing-kernel-choice](pairing-kernel-choice.md) | A kernel for Intel, the roofline in cycles, and decoding few points | |
+| [batch-check](batch-check.md) | Checking the pairings of untrusted workers | |
 
 ## Registry
 
