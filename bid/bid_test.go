@@ -222,7 +222,7 @@ func FuzzParse(f *testing.F) {
 	fixture := newFixture(f)
 	f.Add(sealBid(f, fixture.sealer.Encapsulate(fixture.trader), []byte("seed")).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if sealed, err := Parse(data); err == nil && fixture.opener.checkTarget(sealed) == nil {
+		if sealed, err := Parse(data); err == nil && fixture.opener.target.CheckBid(sealed) == nil {
 			if result := fixture.openBids(t, sealed)[0]; !result.Invalid && string(result.Payload) != "seed" {
 				t.Fatalf("a changed bid opened to %q", result.Payload)
 			}

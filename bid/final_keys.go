@@ -22,7 +22,7 @@ func (o *Opener) DeriveFinalKeys(bids []*Sealed) ([]Key, error) {
 	var encoded [][48]byte
 	bidIndexes := map[network.G1][]int{}
 	for i, sealed := range bids {
-		if err := o.checkTarget(sealed); err != nil {
+		if err := o.target.CheckBid(sealed); err != nil {
 			return nil, err
 		}
 		if bidIndexes[sealed.Point] == nil {

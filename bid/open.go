@@ -139,7 +139,7 @@ func (o *Opener) Open(bids []*Sealed, points []Point) ([]Result, error) {
 	}
 	requests := make([]KeyRequest, len(bids))
 	for i, sealed := range bids {
-		if err := o.checkTarget(sealed); err != nil {
+		if err := o.target.CheckBid(sealed); err != nil {
 			return nil, err
 		}
 		requests[i] = KeyRequest{Trader: sealed.Trader, Point: points[i]}
@@ -169,7 +169,7 @@ func (s *Sealed) openWith(key Key) Result {
 
 // OpenOne is Open for one bid, from its bytes alone and with gnark-crypto's arithmetic on every CPU.
 func (o *Opener) OpenOne(sealed *Sealed) (Result, error) {
-	if err := o.checkTarget(sealed); err != nil {
+	if err := o.target.CheckBid(sealed); err != nil {
 		return Result{}, err
 	}
 	if point, err := curve.ParseG1(sealed.Point); err == nil {
@@ -184,9 +184,10 @@ func (o *Opener) OpenOne(sealed *Sealed) (Result, error) {
 	return Result{Invalid: true}, nil
 }
 
-func (o *Opener) checkTarget(sealed *Sealed) error {
-	if sealed.Round != o.target.Round || sealed.Epoch != o.target.Epoch {
-		return fmt.Errorf("bid %s is for round %d in epoch %d, expected round %d in epoch %d", sealed.ID, sealed.Round, sealed.Epoch, o.target.Round, o.target.Epoch)
+// CheckBid fails unless sealed is for the round and the epoch of t.
+func (t *Target) CheckBid(sealed *Sealed) error {
+	if sealed.Round != t.Round || sealed.Epoch != t.Epoch {
+		return fmt.Errorf("bid %s is for round %d in epoch %d, expected round %d in epoch %d", sealed.ID, sealed.Round, sealed.Epoch, t.Round, t.Epoch)
 	}
 	return nil
 }

@@ -182,11 +182,8 @@ func TestOnlyTheLyingGatewayIsNamedAndDropped(t *testing.T) {
 	require.Equal(t, before, getLiarStatistics())
 }
 
-func TestLyingOpenerIsNamedAndDropped(t *testing.T) {
-	t.Parallel()
-	m := startMockNetwork(t, nil, 0)
-	m.replaceBids(t, m.getTarget(), sharedBidCount, 1, []byte{1})
-	m.bids[0] = m.craftTwoOutcomeBid(t, m.bids[0])
+// startLyingOpener answers every point with the value of the first bid.
+func (m *mockNetwork) startLyingOpener(t *testing.T) client.Opener {
 	const procedure = tuvalov1connect.OpenerServiceComputePairingValuesProcedure
 	mux := http.NewServeMux()
 	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure,
@@ -198,11 +195,20 @@ func TestLyingOpenerIsNamedAndDropped(t *testing.T) {
 	server.TLS = pinnedtls.CreateConfig(check(pinnedtls.CreateCertificate(key)), "", func(network.Identity) bool { return true })
 	server.StartTLS()
 	t.Cleanup(server.Close)
+	return client.Opener{URL: server.URL, Identity: network.GetIdentity(key)}
+}
+
+func TestLyingOpenerIsNamedAndDropped(t *testing.T) {
+	t.Parallel()
+	m := startMockNetwork(t, nil, 0)
+	m.replaceBids(t, m.getTarget(), sharedBidCount, 1, []byte{1})
+	m.bids[0] = m.craftTwoOutcomeBid(t, m.bids[0])
+	liar := m.startLyingOpener(t)
 	var lines logLines
-	m.exchange, lines = m.connectExchange(t, client.Opener{URL: server.URL, Identity: network.GetIdentity(key)})
-	m.exchange.SuspendWorkersExcept(server.URL)
+	m.exchange, lines = m.connectExchange(t, liar)
+	m.exchange.SuspendWorkersExcept(liar.URL)
 	require.NoError(t, checkOpen(devnettest.NewContext(t), m))
-	require.Regexp(t, "is dropped.* worker="+server.URL, lines.takeMatches(""))
+	require.Regexp(t, "is dropped.* worker="+liar.URL, lines.takeMatches(""))
 	require.EqualValues(t, sharedBidCount, m.sumStatistics().WrongValueCount)
 }
 

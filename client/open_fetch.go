@@ -125,9 +125,8 @@ func parseRange(target *bid.Target, data []byte, sizes []uint32) (parsed bidRang
 		if err != nil {
 			return parsed, err
 		}
-		if sealed.Round != target.Round || sealed.Epoch != target.Epoch {
-			return parsed, fmt.Errorf("bid %s is for round %d in epoch %d, expected round %d in epoch %d",
-				sealed.ID, sealed.Round, sealed.Epoch, target.Round, target.Epoch)
+		if err := target.CheckBid(sealed); err != nil {
+			return parsed, err
 		}
 		parsed.hashes[index], data = sealed.ComputeHash(), data[size:]
 	}

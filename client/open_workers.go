@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/scheduler"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
@@ -129,13 +130,16 @@ type openerSession struct {
 	forwarding sync.Once
 }
 
+// encodeOpenerRound takes a nil roundKey before the trigger.
+func encodeOpenerRound(target *bid.Target, roundKey []byte) *tuvalov1.OpenerRound {
+	return &tuvalov1.OpenerRound{NetworkId: target.NetworkID[:], Round: uint64(target.Round), EpochHash: target.EpochHash[:], RoundKey: roundKey}
+}
+
 func (s *openerSession) describeRound() *tuvalov1.OpenerRound {
-	target := &s.opening.target
-	message := &tuvalov1.OpenerRound{NetworkId: target.NetworkID[:], Round: uint64(target.Round), EpochHash: target.EpochHash[:]}
 	if roundKey := s.opening.roundKey.Get(); roundKey != nil {
-		message.RoundKey = roundKey.Key[:]
+		return encodeOpenerRound(&s.opening.target, roundKey.Key[:])
 	}
-	return message
+	return encodeOpenerRound(&s.opening.target, nil)
 }
 
 func (s *openerSession) computeValues(roundContext, ctx context.Context, part keyPart, sequence uint32) ([]byte, error) {

@@ -3,6 +3,7 @@ package proof
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -75,6 +76,29 @@ func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, 
 // It opens the bids on all cores and keeps only their hashes. It calls visit for each of them on the
 // calling goroutine, in commit order. They are the round's bids only if the result has no error.
 func AuditMarketRound(ctx context.Context, chain *network.Chain, input io.Reader, visit func(AuditedBid) error) (*Audit, error) {
+	openBatch := func(_ context.Context, batch AuditBatch) ([]bid.Result, error) { return batch.OpenLocally() }
+	return AuditMarketRoundWith(ctx, chain, input, openBatch, visit)
+}
+
+// AuditBatch is up to 1,024 bids of Target, with its verified round key.
+type AuditBatch struct {
+	Target   bid.Target
+	RoundKey network.G2
+	Opener   *bid.Opener
+	Bids     []*bid.Sealed
+}
+
+// OpenLocally returns the result of each bid, on the calling goroutine.
+func (b AuditBatch) OpenLocally() ([]bid.Result, error) {
+	points, _ := bid.DecodePoints(b.Bids)
+	return b.Opener.Open(b.Bids, points)
+}
+
+// BatchOpener must return what OpenLocally would. An audit calls it concurrently, and trusts it.
+type BatchOpener func(context.Context, AuditBatch) ([]bid.Result, error)
+
+// AuditMarketRoundWith is AuditMarketRound, but leaves the decryption to openBatch. See client.Exchange.AuditRound.
+func AuditMarketRoundWith(ctx context.Context, chain *network.Chain, input io.Reader, openBatch BatchOpener, visit func(AuditedBid) error) (*Audit, error) {
 	chain, err := pinMarket(chain)
 	if err != nil {
 		return nil, err
@@ -83,14 +107,14 @@ func AuditMarketRound(ctx context.Context, chain *network.Chain, input io.Reader
 	if err != nil {
 		return nil, err
 	}
-	audit, opener, err := header.verify(chain.Rewind())
+	audit, emptyBatch, err := header.verify(chain.Rewind())
 	if err != nil {
 		return nil, err
 	}
 	var hashes []network.Hash
 	err = runPipeline(ctx, func(submit submitFunc[[]AuditedBid]) error {
 		return audit.readBatches(lines, func(firstIndex uint64, batch [][]byte) error {
-			return submit(func() ([]AuditedBid, error) { return audit.openBatch(opener, firstIndex, batch) })
+			return submit(func() ([]AuditedBid, error) { return audit.openLines(ctx, openBatch, *emptyBatch, firstIndex, batch) })
 		})
 	}, func(bids []AuditedBid) error {
 		for _, audited := range bids {
@@ -128,7 +152,8 @@ func readExportHeader(input io.Reader) (_ *exportedRound, lines io.Reader, _ err
 	return header.Round, io.MultiReader(stream.decoder.Buffered(), &stream.input), nil
 }
 
-func (e *exportedRound) verify(chain *network.Chain) (*Audit, *bid.Opener, error) {
+// verify also returns a batch of the round that has no bids.
+func (e *exportedRound) verify(chain *network.Chain) (*Audit, *AuditBatch, error) {
 	switch {
 	case e.FormatVersion != ExportFormatVersion:
 		return nil, nil, fmt.Errorf("format_version is %d, expected %d", e.FormatVersion, ExportFormatVersion)
@@ -157,8 +182,9 @@ func (e *exportedRound) verify(chain *network.Chain) (*Audit, *bid.Opener, error
 	if err != nil {
 		return nil, nil, err
 	}
-	opener, err := bid.NewOpener(bid.NewTarget(chain.ID, entry.Epoch, opening.Round), opening.Key)
-	return &Audit{BidSet: e.BidSet.BidSet, Opening: opening, SignedRoot: e.Root, LostAnchor: e.LostAnchor, chain: chain}, opener, err
+	batch := &AuditBatch{Target: bid.NewTarget(chain.ID, entry.Epoch, opening.Round), RoundKey: opening.Key}
+	batch.Opener, err = bid.NewOpener(batch.Target, batch.RoundKey)
+	return &Audit{BidSet: e.BidSet.BidSet, Opening: opening, SignedRoot: e.Root, LostAnchor: e.LostAnchor, chain: chain}, batch, err
 }
 
 // readBatches passes the non-empty lines of input to handle, without their quotes.
@@ -220,18 +246,18 @@ func parseBatch(firstIndex uint64, lines [][]byte) ([]*bid.Sealed, error) {
 	return bids, nil
 }
 
-func (a *Audit) openBatch(opener *bid.Opener, firstIndex uint64, lines [][]byte) ([]AuditedBid, error) {
+func (a *Audit) openLines(ctx context.Context, openBatch BatchOpener, batch AuditBatch, firstIndex uint64, lines [][]byte) ([]AuditedBid, error) {
 	bids, err := parseBatch(firstIndex, lines)
 	if err != nil {
 		return nil, err
 	}
 	for offset, err := range bid.VerifySignatures(bids, a.chain.MarketID) {
-		if err != nil {
+		if err := cmp.Or(err, batch.Target.CheckBid(bids[offset])); err != nil {
 			return nil, fmt.Errorf("bid at index %d: %w", firstIndex+uint64(offset), err)
 		}
 	}
-	points, _ := bid.DecodePoints(bids)
-	results, err := opener.Open(bids, points)
+	batch.Bids = bids
+	results, err := openBatch(ctx, batch)
 	audited := make([]AuditedBid, len(results))
 	for offset, result := range results {
 		audited[offset] = AuditedBid{Sealed: bids[offset], Hash: bids[offset].ComputeHash(), Result: result}

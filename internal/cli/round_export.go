@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -56,14 +57,14 @@ func newRoundAuditCommand() *cobra.Command {
 	loadChain := addVerifierFlags(command)
 	receiptPaths := command.Flags().StringArray("receipt", nil,
 		"also fail if the round lacks a bid that has a receipt in `FILE` (repeatable)")
-	anchors := addRequireAnchorFlag(command)
+	anchors, auditRound := addRequireAnchorFlag(command), addAuditOpenerFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		chain, err := loadChain()
 		if err != nil {
 			return err
 		}
 		buffer := bufferOutput(command)
-		audit, err := auditFile(command, buffer, chain, arguments[0])
+		audit, err := auditFile(command, auditRound, buffer, chain, arguments[0])
 		if err == nil {
 			err = checkReceiptFiles(command, audit, *receiptPaths)
 		}
@@ -82,13 +83,43 @@ func newRoundAuditCommand() *cobra.Command {
 	return command
 }
 
-func auditFile(command *cobra.Command, buffer *bufio.Writer, chain *network.Chain, path string) (*proof.Audit, error) {
+type auditFunc func(context.Context, *network.Chain, io.Reader, func(proof.AuditedBid) error) (*proof.Audit, error)
+
+// addAuditOpenerFlags adds --openers and --key. Without them, the result uses no network.
+func addAuditOpenerFlags(command *cobra.Command) auditFunc {
+	openersPath := command.Flags().String("openers", "", "leave the pairings to the openers that this JSON `FILE` lists, and verify their results")
+	keyPath := command.Flags().String("key", "", "for --openers, "+exchangeKey)
+	command.MarkFlagsRequiredTogether("openers", "key")
+	return func(ctx context.Context, chain *network.Chain, input io.Reader, visit func(proof.AuditedBid) error) (*proof.Audit, error) {
+		if !command.Flags().Changed("openers") {
+			return proof.AuditMarketRound(ctx, chain, input, visit)
+		}
+		openers, openersError := client.LoadOpeners(*openersPath)
+		credential, credentialError := client.LoadCredential(*keyPath)
+		if err := errors.Join(openersError, credentialError); err != nil {
+			return nil, err
+		}
+		client.ReserveCores()
+		connection, err := client.Connect(ctx, chain.Genesis, client.Options{Openers: openers})
+		if err != nil {
+			return nil, err
+		}
+		defer connection.Close()
+		exchange, err := connection.NewExchangeWithCredential(credential)
+		if err != nil {
+			return nil, err
+		}
+		return exchange.AuditRound(ctx, chain, input, visit)
+	}
+}
+
+func auditFile(command *cobra.Command, auditRound auditFunc, buffer *bufio.Writer, chain *network.Chain, path string) (*proof.Audit, error) {
 	input, err := openInput(command, path)
 	if err != nil {
 		return nil, err
 	}
 	defer input.Close()
-	return proof.AuditMarketRound(command.Context(), chain, input, func(audited proof.AuditedBid) error {
+	return auditRound(command.Context(), chain, input, func(audited proof.AuditedBid) error {
 		opened := client.OpenedBid{
 			Trader: audited.Sealed.Trader, ID: audited.Sealed.ID, Hash: audited.Hash, Invalid: audited.Invalid, Payload: audited.Payload,
 		}

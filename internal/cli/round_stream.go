@@ -8,14 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
+	"net"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/client/evidence"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -32,6 +36,7 @@ type delivery interface {
 type roundStream struct {
 	*session
 	from, cursorPath, exportPath string
+	adminAddress                 string
 	isEarly, isAcknowledged      bool
 	recomputeRound               func(*session, *client.OpenedRound) error
 	isLast                       func() bool
@@ -39,6 +44,7 @@ type roundStream struct {
 	selector roundSelector
 	cursor   cursor
 	delivery delivery
+	metrics  *workerCollector
 	// exports is nil without --export-dir.
 	exports *evidence.Directory
 }
@@ -57,6 +63,7 @@ func newRoundStreamCommand() *cobra.Command {
 	flags.StringVar(&r.cursorPath, "cursor", "", "resume from and update this `FILE`, which one stream at a time can use")
 	flags.BoolVar(&r.isAcknowledged, "acknowledge", false, "move the cursor past a round only once the standard input has a line with its number, or a later one")
 	flags.BoolVar(&r.isEarly, "early", false, "print a round's bids ahead of the keypers' signature, which follows on its own line")
+	flags.StringVar(&r.adminAddress, "admin-listen", "", "serve /metrics, which count each worker's wrong results, at this `HOST:PORT`")
 	flags.StringVar(&r.exportPath, "export-dir", "",
 		"also export each round below `DIRECTORY`, 10,000 per subdirectory: round 12345 to 0000010000/round-12345.jsonl")
 	attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true, savesEvidence: true, outlastsOutages: true, beforeConnect: r.openCursor},
@@ -156,6 +163,17 @@ func (r *roundStream) streamRounds(exchange *client.Exchange, first network.Roun
 	var fail context.CancelCauseFunc
 	r.ctx, fail = context.WithCancelCause(r.ctx)
 	defer fail(nil)
+	r.metrics = newWorkerCollector(exchange)
+	if r.adminAddress != "" {
+		listener, err := net.Listen("tcp", r.adminAddress)
+		if err != nil {
+			return fmt.Errorf("--admin-listen: %w", err)
+		}
+		printNote(r.command, "metrics are at http://%s/metrics", listener.Addr())
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(r.metrics)
+		tasks.Go(func() { fail(node.ServeAdmin(r.ctx, listener, registry, slog.Default())) })
+	}
 	switch {
 	case r.isAcknowledged:
 		received := newAcknowledgements(first, r.saveCursor)
@@ -204,12 +222,12 @@ func (r *roundStream) deliverRounds(exchange *client.Exchange, first network.Rou
 }
 
 // openRounds is OpenRoundsEarly, but continues with a renewed credential once the gateways refuse the current one.
-func (s *session) openRounds(exchange *client.Exchange, next network.Round) iter.Seq2[*client.EarlyRound, error] {
+func (r *roundStream) openRounds(exchange *client.Exchange, next network.Round) iter.Seq2[*client.EarlyRound, error] {
 	return func(yield func(*client.EarlyRound, error) bool) {
 		var opened *client.EarlyRound
 		var err error
 		for err == nil {
-			for opened, err = range exchange.OpenRoundsEarly(s.ctx, next) {
+			for opened, err = range exchange.OpenRoundsEarly(r.ctx, next) {
 				if err != nil {
 					break
 				}
@@ -217,7 +235,9 @@ func (s *session) openRounds(exchange *client.Exchange, next network.Round) iter
 					return
 				}
 			}
-			exchange, err = s.renewCredential(err)
+			if exchange, err = r.renewCredential(err); err == nil {
+				r.metrics.exchange.Store(exchange)
+			}
 		}
 		yield(nil, err)
 	}

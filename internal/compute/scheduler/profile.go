@@ -80,6 +80,9 @@ func (p *Profile) SetMaxSpeed(maxSpeed float64) {
 	p.maxSpeed = maxSpeed
 }
 
+// IsAvailable reports whether the worker can get a part at now.
+func (p *Profile) IsAvailable(now time.Time) bool { return !now.Before(p.getEstimate().retryAt) }
+
 // GetSpeed returns the estimated speed.
 func (p *Profile) GetSpeed() float64 { return p.getEstimate().speed }
 

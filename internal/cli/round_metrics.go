@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+)
+
+// workerCollector exports the statistics of a stream's current exchange. A renewed credential restarts them.
+type workerCollector struct {
+	exchange            atomic.Pointer[client.Exchange]
+	values, wrongValues *prometheus.Desc
+}
+
+func newWorkerCollector(exchange *client.Exchange) *workerCollector {
+	labels := []string{"worker"}
+	collector := &workerCollector{
+		values:      prometheus.NewDesc("tuvalo_client_pairing_values_total", "Pairing values taken from a worker.", labels, nil),
+		wrongValues: prometheus.NewDesc("tuvalo_client_wrong_pairing_values_total", "Those of them that were wrong.", labels, nil),
+	}
+	collector.exchange.Store(exchange)
+	return collector
+}
+
+// Describe implements prometheus.Collector.
+func (c *workerCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- c.values
+	descriptions <- c.wrongValues
+}
+
+// Collect implements prometheus.Collector. A replaced gateway may share its name with its successor.
+func (c *workerCollector) Collect(metrics chan<- prometheus.Metric) {
+	valueCounts, wrongCounts := map[string]uint64{}, map[string]uint64{}
+	for _, worker := range c.exchange.Load().GetWorkerStatistics() {
+		valueCounts[worker.Name] += worker.ValueCount
+		wrongCounts[worker.Name] += worker.WrongValueCount
+	}
+	for name, count := range valueCounts {
+		metrics <- prometheus.MustNewConstMetric(c.values, prometheus.CounterValue, float64(count), name)
+		metrics <- prometheus.MustNewConstMetric(c.wrongValues, prometheus.CounterValue, float64(wrongCounts[name]), name)
+	}
+}
