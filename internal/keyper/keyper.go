@@ -40,7 +40,7 @@ func Setup(runtime *node.Runtime) error {
 	}
 	releaseConfig := releasedriver.NewObserverConfig(runtime, source)
 	releaseConfig.Secrets, releaseConfig.AttestationKey = shares, runtime.Keys.Identity
-	releaseConfig.GetAttachment = registers.GetAttachment
+	releaseConfig.GetAttachment, releaseConfig.GetCommitDelay = registers.GetAttachment, registers.GetCommitDelay
 	releases, err := releasedriver.New(releaseConfig)
 	if err != nil {
 		return err

@@ -131,7 +131,7 @@ func TestEachDurabilitySurvivesItsFault(t *testing.T) {
 		n.requireBits(3)
 		n.waitForRefills()
 		n.writeBits(n.newMember(), 4, Written)
-		advanceTime(maxSyncDelay)
+		advanceTime(time.Second)
 		n.restartKeypers(n.keypers, losePower)
 		n.requireBits(7)
 	})
@@ -143,9 +143,13 @@ func TestSyncOfAReleaseCoversTheRegisters(t *testing.T) {
 		rounds, err := roundlog.Open(keyper.directory)
 		require.NoError(n.t, err)
 		rounds.SetAttachmentSource(keyper.store.GetAttachment)
+		start := time.Now()
 		runRound := func(round network.Round) {
+			advanceTime(5 * time.Millisecond)
 			n.writeBits(writer, 1<<round, Written)
-			advanceTime(time.Second)
+			// Every other release is 10 ms late.
+			advanceTime(time.Until(start.Add(time.Duration(round)*time.Second + time.Duration(round%2)*10*time.Millisecond)))
+			advanceTime(keyper.store.GetCommitDelay())
 			require.NoError(n.t, rounds.Put(roundlog.Record{Release: network.Release{Round: round}}))
 			require.NoError(n.t, rounds.Sync())
 			n.writeBits(writer, 1<<round, Synced)

@@ -22,8 +22,11 @@ const (
 	// Subdirectory holds a keyper's registers.
 	Subdirectory = "registers"
 	// maxSyncDelay is how long a written entry waits for the fsync of a release before it gets its own.
-	// It exceeds the default period by the jitter of releases. See journal/keyper-witness.md.
-	maxSyncDelay = 1250 * time.Millisecond
+	maxSyncDelay = time.Second
+	// commitSpacing is below maxSyncDelay by the overshoot of a timer, so that the delay of commits after a late release decays.
+	commitSpacing = maxSyncDelay - 2*time.Millisecond
+	// maxCommitDelay exceeds the jitter of releases, and bounds what the spacing adds to the latency of a proof.
+	maxCommitDelay = 50 * time.Millisecond
 )
 
 // storage keeps a table on a keyper's disk. It is safe for concurrent use.
@@ -38,6 +41,12 @@ type storage struct {
 	// These count changes of table: those that the log has, those that it has synced, those that
 	// it or an attachment of the round log has synced, and those for whose sync a caller has asked.
 	writtenCount, logSyncedCount, syncedCount, requestedCount uint64
+	// coveredCount counts the changes for which a sync of either kind has started.
+	coveredCount uint64
+	// syncDeadline is maxSyncDelay after the first write beyond coveredCount, and zero without one.
+	syncDeadline time.Time
+	// attachedAt is the time of the last attachment.
+	attachedAt time.Time
 }
 
 func parseEntry(payload []byte) (*entry, error) {
@@ -137,7 +146,22 @@ func (s *storage) getAttachment() (data []byte, markSynced func()) {
 	}
 	changeCount := s.table.changeCount
 	data, _ = proto.Marshal(&peerpb.QuorumEntries{Entries: encodeEntries(s.table.listChanges(s.logSyncedCount))}) // It has only bytes.
+	if len(data) > roundlog.MaxAttachmentSize {
+		return nil, nil
+	}
+	s.coveredCount, s.syncDeadline, s.attachedAt = changeCount, time.Time{}, time.Now()
 	return data, func() { s.raiseCounts(changeCount, &s.syncedCount) }
+}
+
+// getCommitDelay spaces the commits of the round log. The default period equals maxSyncDelay, so after a release that is earlier
+// than its successor the deadline would precede the next commit, and cost a second fsync. See journal/keyper-witness.md.
+func (s *storage) getCommitDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if delay := time.Until(s.attachedAt.Add(commitSpacing)); delay <= maxCommitDelay && !s.syncDeadline.IsZero() {
+		return max(delay, 0)
+	}
+	return 0
 }
 
 func (s *storage) raiseCounts(changeCount uint64, counts ...*uint64) {
@@ -145,6 +169,9 @@ func (s *storage) raiseCounts(changeCount uint64, counts ...*uint64) {
 	defer s.mutex.Unlock()
 	for _, count := range counts {
 		*count = max(*count, changeCount)
+	}
+	if s.writtenCount > s.coveredCount && s.syncDeadline.IsZero() {
+		s.syncDeadline = time.Now().Add(maxSyncDelay)
 	}
 	s.progressed.Notify()
 	wakeup.Signal(s.syncDue)
@@ -189,26 +216,28 @@ func (s *storage) writeChanges() error {
 }
 
 func (s *storage) runSyncs(ctx context.Context) error {
-	// The changes through awaitedCount must be synced once overdue delivers.
-	var awaitedCount uint64
-	var overdue <-chan time.Time
-	for isOverdue := false; ; {
+	for {
+		hasReplacedFiles := s.log.HasReplacedFiles()
 		s.mutex.Lock()
-		writtenCount, syncedCount, requestedCount := s.writtenCount, s.syncedCount, s.requestedCount
+		writtenCount, deadline := s.writtenCount, s.syncDeadline
+		isRequested := s.requestedCount > s.syncedCount && s.requestedCount <= writtenCount
+		isDue := isRequested || hasReplacedFiles || !deadline.IsZero() && time.Until(deadline) <= 0
+		if isDue {
+			s.coveredCount, s.syncDeadline = max(s.coveredCount, writtenCount), time.Time{}
+		}
 		s.mutex.Unlock()
-		switch {
-		case requestedCount > syncedCount && requestedCount <= writtenCount, isOverdue && awaitedCount > syncedCount, s.log.HasReplacedFiles():
+		var overdue <-chan time.Time
+		if isDue {
 			if err := s.log.Sync(); err != nil {
 				return err
 			}
 			s.raiseCounts(writtenCount, &s.logSyncedCount, &s.syncedCount)
-		case awaitedCount <= syncedCount && writtenCount > syncedCount:
-			awaitedCount, overdue, isOverdue = writtenCount, time.After(maxSyncDelay), false
+		} else if !deadline.IsZero() {
+			overdue = time.After(time.Until(deadline))
 		}
 		select {
 		case <-s.syncDue:
 		case <-overdue:
-			isOverdue = true
 		case <-ctx.Done():
 			return nil
 		}

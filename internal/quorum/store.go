@@ -51,6 +51,9 @@ func newStore(client *Client, opened *storage, log *slog.Logger) *Store {
 // GetAttachment is a roundlog.AttachmentSource, with which the fsync of a release covers the registers too.
 func (s *Store) GetAttachment() (data []byte, markSynced func()) { return s.storage.getAttachment() }
 
+// GetCommitDelay returns how long the next commit of the round log should wait, so that the registers need no fsync of their own.
+func (s *Store) GetCommitDelay() time.Duration { return s.storage.getCommitDelay() }
+
 // ChargeCall counts a write of caller, and returns the time that it should leave before its next one.
 func (s *Store) ChargeCall(caller network.Identity) time.Duration { return s.budget.ChargeCall(caller) }
 

@@ -107,7 +107,7 @@ func New(config Config) (*Releaser, error) {
 	r.calls = &rangeCalls{mesh: config.Mesh, genesis: config.Chain.Genesis, metrics: r.metrics}
 	r.attestationReceiver = attestationReceiver{calls: r.calls, reports: &r.reports}
 	r.writer = &writer{
-		store: releases, log: config.Log, metrics: r.metrics, getReleasedThrough: r.GetReleasedThrough,
+		store: releases, log: config.Log, metrics: r.metrics, getReleasedThrough: r.GetReleasedThrough, getCommitDelay: config.GetCommitDelay,
 		attester: &attester{key: config.AttestationKey, networkID: config.Chain.ID, follower: source, store: releases},
 	}
 	if config.Role == network.RoleKeyper {
