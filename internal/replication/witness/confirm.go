@@ -32,10 +32,6 @@ type confirmation struct {
 // only once the group is of the current generation and no restore of its disks can lose that effect undetected.
 // It repeats decide after an election, so decide must be idempotent. An error leaves the outcome unknown.
 func (c *Client) Confirm(ctx context.Context, decide func() (needsConfirmation bool, err error)) error {
-	return c.confirmDecision(ctx, true, decide)
-}
-
-func (c *Client) confirmDecision(ctx context.Context, needsKeypers bool, decide func() (needsConfirmation bool, err error)) error {
 	for {
 		before := c.group.GetCommitted()
 		if needsConfirmation, err := decide(); err != nil || !needsConfirmation {
@@ -43,7 +39,7 @@ func (c *Client) confirmDecision(ctx context.Context, needsKeypers bool, decide 
 		}
 		fetchCount := c.positions.record.CountPossibleFetches()
 		stored, err := c.storeCommitted(ctx)
-		if err == nil && needsKeypers {
+		if err == nil {
 			err = c.waitForKeypers(ctx, stored.keyperCall)
 		}
 		// The registry may have been restored since its answer, and may have read the keypers before they had the entry.
@@ -124,7 +120,7 @@ func (c *Client) sendConfirmation(ctx context.Context) {
 }
 
 // runMembershipConfirmations lets the leader go on to its next change of the membership. The leader repeats its request after a failure.
-// Like a fence, a membership needs only the registry, so that a group regains its lost voters in an outage of the keypers too.
+// It needs the keypers too, because a restored registry learns from them which membership a restarted voter must know.
 func (c *Client) runMembershipConfirmations(ctx context.Context, requests <-chan struct{}) error {
 	for {
 		select {
@@ -134,7 +130,7 @@ func (c *Client) runMembershipConfirmations(ctx context.Context, requests <-chan
 		}
 		var applied replication.Checkpoint
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err := c.confirmDecision(callContext, false, func() (_ bool, err error) {
+		err := c.Confirm(callContext, func() (_ bool, err error) {
 			if applied, err = c.group.GetCheckpoint(callContext); err == nil {
 				c.learnRecord(newRecord(applied))
 			}

@@ -63,7 +63,7 @@ func newKeyperPositions(keypers *quorum.Client, mesh transport.Caller, market ne
 func selectSyncedFields(r *record) *record {
 	return &record{
 		Number: r.GetNumber(), GroupId: r.GetGroupId(), Starts: r.GetStarts(), Format: r.GetFormat(), TermStarts: r.GetTermStarts(),
-		RevocationRevision: r.GetRevocationRevision(), FullRounds: r.GetFullRounds(),
+		RevocationRevision: r.GetRevocationRevision(), FullRounds: r.GetFullRounds(), MembershipVersion: r.GetMembershipVersion(),
 	}
 }
 
