@@ -296,6 +296,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [One voter with a hung disk kept four restarted ones from electing a leader](bugs/hung-voter-blocks-elections.md)
 - [A power loss during the creation of keys left a directory that never started](bugs/interrupted-key-creation.md)
 - [A keyper's new address took effect at the commit](bugs/keyper-address-change.md)
+- [A restarted keyper seemed to stay unready after damage to its disk](bugs/keyper-catch-up-on-saturated-cores.md)
 - [A restored registry could miss what the gateways had told the keypers](bugs/keyper-omits-gateway-records.md)
 - [A released round did not open while the keypers were cut off from the gateways](bugs/keypers-cut-off-from-the-gateways.md)
 - [A lagging gateway did not catch up while the load exceeded one connection](bugs/lagging-gateway-under-load.md)

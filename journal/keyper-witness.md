@@ -45,7 +45,18 @@ against 88, 99 and 102 ms in alternating runs of 719aa04f.
 
 An fsync covers one file, so a separate log needs a second one in each round. With the 0.5 that key changes take, that misses the limit too. Syncing only every four seconds would pass,
 but widens the window. So the unsynced entries are also written to one of two slots behind the round log's newest segment, and the release's fsync covers them.
-Entries merge, so a second copy needs no coordination. The fallback of 1.25 s exceeds the period, because a timer of exactly 1 s would race with each release.
+Entries merge, so a second copy needs no coordination. The fallback was at first 1.25 s, because a timer of exactly 1 s races with each release.
+
+That had weakened promise 4, which said one second. The timer also started only after the previous fsync had ended. It is now 1 s from the first write that no started fsync covers.
+To win the race, the round log's commit waits until 998 ms after the previous one, if that is at most 50 ms away. Commits thus follow the latest of the recent releases,
+and only a release that is later than those costs a second fsync. Attestations wait for that commit; keys and releases do not.
+
+| The same scenario, three alternating runs | Fsyncs per round | Release p50, ms |
+|---|---|---|
+| A deadline of 1 s | 1.80, 1.77, 1.81 | 34, 26, 27 |
+| **With spaced commits** | 1.74, 1.66, 1.63 | 33, 25, 25 |
+
+We had expected the first row to miss the limit. By arithmetic it nears 2 once writes follow each commit more closely, so the spacing stays. Its delay of proofs was not measured.
 
 Every gateway extends its reservation every 15 s, also when idle. By arithmetic that is 0.33 fsyncs per round and market. It therefore writes first, and asks for the sync two seconds later, when a release has done it.
 

@@ -67,6 +67,7 @@ Both tests marked about 36,000 rounds before. A reservation that counted without
 and a recovery marks everything up to that. `TestRecoveryMarksARoundThatWasReservedDuringAnOutageOfKeypers` covers the default and the lifted minimum.
 
 The price is the one foreseen above. If the keypers are restored as well as the registry, a distant round can go unmarked, where every round was marked before. That takes more faulty keypers than the reservation's holders tolerate.
+It has at least 22, so one answers unless more than 21 keypers are down, restored or lying in all. Just after an outage of keypers it can have fewer holders than its bid's position, until the gateway next extends it, within about 17 s.
 
 `TestRecoveryMarksARoundThatWasReservedAfterAnOutageOfTheGateways` then failed once under load, and in none of 40 repetitions. A recovery had run before the gateway's first report, so it did not know
 that the minimum was lifted, and trusted the keypers. Delaying that report by 3 s reproduced it. The responses to the claim now decide.

@@ -29,8 +29,12 @@ R now computes the worst such membership, and resumes if the running voters are 
 recorded at the registry before the next change, which it does from format 5 on. If R, S or T knows the recorded version, they have forgotten at most one change.
 `TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced` was an expected failure until then.
 
-The first version waited for the keypers too. Two tests then hung, which replaced a gateway during their outage, and a wiped gateway would not have regained its vote. A membership now needs only the registry, like a fence.
-By reading, two leaders remain possible if the registry is restored to before two changes that the keypers missed, R is restored too, and both sides are elected before either reports.
+The first version waited for the keypers too. Two tests then hung, which replaced a gateway during their outage, and a wiped gateway would not have regained its vote. So for a while a membership needed only the registry, like a fence.
+
+By reading, that could lose a bid within the fault model. The keypers miss two changes, the registry and R are restored, and both sides elect a leader before either reports. R's side confirms a receipt,
+and the other side's longer log then wins, without a mark. We did not reproduce that run, only its first step: `recoverytest.TestGatewaysChangeNoMembershipThatTheKeypersLack`.
+A membership needs the keypers again, and they sync it. The two tests lift the minimum by now. A wiped gateway waits for 22 keypers, without which the market takes no bids anyway.
+Exempting a membership that lacks one of the roster's voters, as during a wiped gateway's return, is unsound: the replacement of a dead voter passes through the same one.
 
 A model that tested this found that a reachable fourth voter made it worse: with a hung disk, or with links to R alone, its uncommitted tail set a floor that no
 candidate could reach. Under the same conditions R now gives up its floor after a second, because the record covers every entry that matters.

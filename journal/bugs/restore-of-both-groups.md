@@ -84,5 +84,29 @@ The argument above overlooked a middle way between a threshold and no keyper at 
 `recoverytest.TestRestoreOfBothGroupsIsDetectedAfterFaultsOfTheKeypers` lost a bid without a mark in each of its three cases before: all keypers killed just after the receipt, only the minimum running, and one holder wiped.
 `TestBidIsRefusedWithoutTheKeyperMinimumUnlessThatIsLifted` tests the cost.
 
-**Open: a power loss of the holders within 1.25 s,** with backups from the same time. A sync before each answer closes it, and [was built and measured](../keyper-witness.md#when-a-keyper-syncs):
+**Open: a power loss of the holders within 1 s,** with backups from the same time. A sync before each answer closes it, and [was built and measured](../keyper-witness.md#when-a-keyper-syncs):
 17.8 fsyncs per round against a limit of two. `quorum.TestWrittenValueSurvivesAnImmediatePowerLoss` is the expected failure.
+
+## Why a mark cannot close the last second
+
+The idea was that a keyper says after an unclean stop that its record may be a second old, and that a restarted group marks rounds if too few records are certain. Take two runs that are equal until time T, under load.
+
+| | At T | Then |
+|---|---|---|
+| A | Every node loses power | All start again |
+| B | The disks of the gateways and the registry are snapshotted | A bid is acknowledged, and every node loses power before any keyper's next fsync. The snapshots are restored, and all start again |
+
+A snapshot can hold exactly what a power loss leaves, and the keypers' disks have not changed since T. So every disk is equal in A and B, with any flag or lease that was synced beforehand, and so are the clocks at the start.
+B must mark the bid's round, which can be any reserved one. A then marks them too, but promise 4 lets no power loss mark a round. This argument has had no second reader yet.
+
+A fix therefore needs a difference between the runs:
+
+| Difference | Cost |
+|---|---|
+| The holders sync before they answer | Measured above |
+| A receipt waits for the release's fsync | No further fsync, but half a period more in the median |
+| The keypers take turns to sync, and a receipt waits for one of them | By arithmetic, the spare 0.4 fsyncs per round give one every 40 ms, and the receipt also waits for that fsync. The bid is still lost if that one keyper does not answer the read |
+| The files' inode numbers or change times | A snapshot of a volume keeps both |
+| An operator declares the restore, or a trader shows the receipt | The market may have served the round by then |
+
+Only the first was built.
