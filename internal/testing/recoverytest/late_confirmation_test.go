@@ -1,7 +1,10 @@
 package recoverytest
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +34,12 @@ func TestKeypersThatConfirmAfterTheirRestartNeedAnotherAnswerOfTheRegistry(t *te
 	sealed, err := r.client.Seal(r.ctx, r.TraderKey, reserving.Round, []byte(payload))
 	require.NoError(t, err)
 	require.NoError(t, keyper.Pause())
+	// On busy cores, the keyper's other threads can still answer before the signalled one runs.
+	wait.Until(t, wait.NewCheck("the keyper's stop", func() bool {
+		state, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", keyper.GetPID()))
+		require.NoError(t, err)
+		return strings.Contains(string(state), ") T ")
+	}))
 	result := make(chan error, 1)
 	go func() {
 		_, err := tuvalov1connect.NewBidServiceClient(http.DefaultClient, r.gateways[0].URL).SubmitBids(
