@@ -62,7 +62,7 @@ var (
 
 // dealerState is what the board knows of one member as a dealer.
 type dealerState struct {
-	// dealing is nil if the member has not dealt or is excluded.
+	// dealing is nil if the member has not dealt, is excluded, or is left out of the combination.
 	dealing *dealing
 	// excluded is set by a complaint before close_complaints.
 	excluded bool
@@ -80,16 +80,19 @@ type Board struct {
 	// unverified is set once an entry from Session.Parse has been applied.
 	unverified bool
 	// answered marks the members that have posted the current phase's answer.
-	answered  []bool
-	dealers   []dealerState
-	outcome   network.EndorsedEpoch
-	epochHash network.Hash
+	answered []bool
+	dealers  []dealerState
+	// The remaining fields are set by close_complaints.
+	combination *combination
+	outcome     network.EndorsedEpoch
+	epochHash   network.Hash
 }
 
 // NewBoard returns an empty board.
 func NewBoard(session *Session) *Board {
-	size := len(session.roster.Keypers)
-	return &Board{session: session, answered: make([]bool, size), dealers: make([]dealerState, size)}
+	dealerCount := len(session.GetAuthors(KindDealing).Keypers)
+	authorCount := max(dealerCount, len(session.roster.Keypers))
+	return &Board{session: session, answered: make([]bool, authorCount), dealers: make([]dealerState, dealerCount)}
 }
 
 // GetSession returns the board's session.
@@ -102,7 +105,7 @@ func (b *Board) GetPhase() Phase { return b.phase }
 func (b *Board) GetEntries() []*Entry { return slices.Clip(b.entries) }
 
 // HasAnswered reports whether a member has posted the dealing, review or
-// endorsement that the current phase asks for.
+// endorsement that the current phase asks for. index is as Entry.Author of that kind.
 func (b *Board) HasAnswered(index network.KeyperIndex) bool { return b.answered[index] }
 
 // GetAnswerCount returns the number of members for which HasAnswered is true.
@@ -116,6 +119,7 @@ func (b *Board) GetAnswerCount() (count int) {
 }
 
 // GetQualifiedDealers returns the members that have dealt and are not excluded.
+// From PhaseEndorsing on, a resharing keeps only the first threshold of them.
 func (b *Board) GetQualifiedDealers() (dealers []network.KeyperIndex) {
 	for i := range b.dealers {
 		if b.dealers[i].dealing != nil {
@@ -131,7 +135,7 @@ func (b *Board) ListMissingReviews() (members []network.KeyperIndex) {
 	if b.phase != PhaseComplaints || b.session.version == VersionRepair {
 		return nil
 	}
-	for i, hasReviewed := range b.answered {
+	for i, hasReviewed := range b.answered[:len(b.session.roster.Keypers)] {
 		if member := network.KeyperIndex(i); !hasReviewed && !b.session.IsCovered(member) {
 			members = append(members, member)
 		}
@@ -181,14 +185,14 @@ func (b *Board) checkEntry(entry *Entry) error {
 	}
 	switch entry.Kind {
 	case KindCloseDealing, KindCloseComplaints:
-		if err := b.checkThreshold(len(b.GetQualifiedDealers()), "qualified dealers"); err != nil {
+		if err := checkThreshold(len(b.GetQualifiedDealers()), "qualified dealers", b.session.GetAuthors(KindDealing)); err != nil {
 			return err
 		}
 		if missing := b.ListMissingReviews(); len(missing) > 0 {
 			return fmt.Errorf("the shares of keypers %v are %w", missing, ErrMissingReview)
 		}
 	case KindActivate:
-		return b.checkThreshold(len(b.outcome.Endorsements), "endorsements")
+		return checkThreshold(len(b.outcome.Endorsements), "endorsements", b.session.roster)
 	case KindEndorsement:
 		if entry.epochHash != b.epochHash {
 			return fmt.Errorf("endorses epoch hash %s, expected %s", entry.epochHash, b.epochHash)
@@ -211,9 +215,9 @@ func isAnswer(kind Kind) bool {
 	return kind == KindDealing || kind == KindReview || kind == KindEndorsement
 }
 
-func (b *Board) checkThreshold(count int, name string) error {
-	if count < b.session.roster.Threshold {
-		return fmt.Errorf("%d %s are %w %d", count, name, ErrBelowThreshold, b.session.roster.Threshold)
+func checkThreshold(count int, name string, roster *network.Roster) error {
+	if count < roster.Threshold {
+		return fmt.Errorf("%d %s are %w %d", count, name, ErrBelowThreshold, roster.Threshold)
 	}
 	return nil
 }
@@ -299,18 +303,21 @@ func (b *Board) Apply(entry *Entry) error {
 }
 
 func (b *Board) computeRecord() {
+	session := b.session
+	b.combination = session.newCombination(b.GetQualifiedDealers())
+	clear(b.dealers[slices.Max(b.combination.dealers)+1:])
 	var polynomials []commitments
-	for _, dealer := range b.GetQualifiedDealers() {
+	for _, dealer := range b.combination.dealers {
 		polynomials = append(polynomials, b.dealers[dealer].dealing.commitments)
 	}
-	sum, session := sumCommitments(polynomials), b.session
+	sum := b.combination.combineCommitments(polynomials)
 	record := network.EpochRecord{
 		Epoch:         session.epoch,
 		RosterVersion: session.roster.Version,
 		RosterHash:    session.rosterHash,
 		PublicKey:     sum[0].Bytes(),
 	}
-	for index := range b.dealers {
+	for index := range session.roster.Keypers {
 		value := sum.evaluate(network.KeyperIndex(index))
 		record.VerificationKeys = append(record.VerificationKeys, new(bls12381.G1Affine).FromJacobian(&value).Bytes())
 	}

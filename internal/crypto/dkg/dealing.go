@@ -2,6 +2,7 @@ package dkg
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -19,6 +20,8 @@ type dealing struct {
 	ephemeralKey bls12381.G1Affine
 	// ciphertexts[i] is the share of member i plus a pad.
 	ciphertexts []fr.Element
+	// logHead is nil except in a resharing.
+	logHead *LogHead
 	// The proof of knowledge of the constant term and of the ephemeral scalar. The
 	// first excludes a rogue key. Without the second, a dealer could reuse an
 	// honest dealer's ephemeral key and decrypt that dealing from the complaints.
@@ -60,8 +63,12 @@ func (s *Session) newDealing(dealer network.KeyperIndex, secrets *dealerSecrets)
 		ephemeralKey: curve.MultiplyGenerator(&secrets.ephemeral),
 		ciphertexts:  make([]fr.Element, len(s.roster.Keypers)),
 	}
-	for i := range secrets.coefficients {
-		d.commitments = append(d.commitments, curve.MultiplyGenerator(&secrets.coefficients[i]))
+	for degree := range secrets.coefficients {
+		multiply := curve.MultiplyGenerator
+		if degree == 0 && s.IsResharing() {
+			multiply = curve.MultiplySecretGenerator // This coefficient is a long-term secret.
+		}
+		d.commitments = append(d.commitments, multiply(&secrets.coefficients[degree]))
 	}
 	for i, getKey := range s.encryptionKeys {
 		// A member with an invalid key gets the ciphertext 0, and cannot complain.
@@ -90,6 +97,9 @@ func (s *Session) proveDealing(dealer network.KeyperIndex, d *dealing, secrets *
 func (s *Session) verifyDealing(dealer network.KeyperIndex, d *dealing) error {
 	if !d.commitments[0].IsInSubGroup() || !d.ephemeralKey.IsInSubGroup() {
 		return errors.New("constant term or ephemeral key is outside the subgroup")
+	}
+	if s.IsResharing() && d.commitments[0].Bytes() != s.previous.Record.VerificationKeys[dealer] {
+		return fmt.Errorf("constant term is not the dealer's verification key of epoch %d", s.previous.Record.Epoch)
 	}
 	constantPoint := recoverNoncePoint(curve.MultiplyGenerator(&d.constantResponse), &d.challenge, &d.commitments[0])
 	ephemeralPoint := recoverNoncePoint(curve.MultiplyGenerator(&d.ephemeralResponse), &d.challenge, &d.ephemeralKey)
@@ -127,7 +137,8 @@ func (s *Session) decryptShare(
 }
 
 func (d *dealing) encodeStatement() []byte {
-	return appendScalars(appendPoints(appendPoints(nil, d.commitments...), d.ephemeralKey), d.ciphertexts...)
+	points := appendPoints(appendPoints(nil, d.commitments...), d.ephemeralKey)
+	return append(appendScalars(points, d.ciphertexts...), d.logHead.encode()...)
 }
 
 func (d *dealing) encode() []byte {
@@ -143,6 +154,9 @@ func (s *Session) parseDealing(input *decoder) *dealing {
 	d.ephemeralKey = input.readPoint()
 	for i := range d.ciphertexts {
 		d.ciphertexts[i] = input.readScalar()
+	}
+	if s.IsResharing() {
+		d.logHead = parseLogHead(input)
 	}
 	d.challenge, d.constantResponse, d.ephemeralResponse = input.readScalar(), input.readScalar(), input.readScalar()
 	return d

@@ -1,5 +1,6 @@
 // Package dkg implements one epoch's distributed key generation: joint Feldman over a totally ordered board,
-// with verifiable complaints and, for absent members, verifiable encryption.
+// with verifiable complaints and, for absent members, verifiable encryption. The same board reshares an
+// existing secret to another committee.
 //
 // A Session verifies entries without state. A Board applies them in log order, and its outcome is a pure
 // function of the accepted entries. A Participant reads a Board and returns what its keyper posts next.
@@ -125,4 +126,23 @@
 // Secrecy therefore does not depend on who is covered, or on anyone verifying the proofs. The registry node that
 // receives a dealing verifies its proof; keypers do not repeat that, because a lying registry node can stop the
 // network anyway.
+//
+// # Resharing
+//
+// The dealers are the committee of a previous epoch, with threshold t'. They deal to its successor, whose members
+// review and endorse; n and t are the successor's. The differences from a board of version 2 are:
+//
+//   - The session ID is D(dkg-resharing; S, previous epoch hash, each covered member).
+//   - a[0] is the dealer's secret share, so C[0] must be its verification key. Its other scalars come from ChaCha8
+//     with the seed D(dkg-resharing-seed; session ID, d, a[0], log head, 32 random bytes).
+//   - The ciphertexts are followed by a log head, also in both proofs' statements: the index (8) and hash of the
+//     dealer's last final auction record.
+//   - Both closing entries need t' dealers. The epoch's polynomial is Σ λ[d]·f[d] over the first t' that are not
+//     excluded, where λ[d] are their Lagrange coefficients at 0. Its constant term is the previous secret.
+//   - There are no late complaints and no repairs.
+//   - A member endorses only once it has those dealers' auction records, and has verified their coverage proofs.
+//     A lost hourly key costs an hour of rounds, but the dealers retire and nobody could deal this one again.
+//
+// Any t' dealers include an honest one, of whose polynomial t − 1 members learn nothing. So the secret holds against
+// t' − 1 dealers and t − 1 successors together, through any number of attempts. The previous shares stay valid.
 package dkg

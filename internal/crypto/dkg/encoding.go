@@ -44,7 +44,7 @@ func encodeDealerList(items [][]byte) []byte {
 // decoder reads the fields of an entry and keeps the first error.
 type decoder struct {
 	remaining   []byte
-	memberCount int
+	dealerCount int
 	err         error
 }
 
@@ -64,10 +64,10 @@ func (d *decoder) readBytes(size int) []byte {
 	return field
 }
 
-func (d *decoder) readIndex() network.KeyperIndex {
+func (d *decoder) readIndex(memberCount int) network.KeyperIndex {
 	index := binary.BigEndian.Uint16(d.readBytes(indexSize))
-	if int(index) >= d.memberCount {
-		d.recordError(fmt.Errorf("keyper index %d is not below the committee size %d", index, d.memberCount))
+	if int(index) >= memberCount {
+		d.recordError(fmt.Errorf("keyper index %d is not below the committee size %d", index, memberCount))
 	}
 	return network.KeyperIndex(index)
 }
@@ -87,10 +87,10 @@ func (d *decoder) readScalar() (scalar fr.Element) {
 func (d *decoder) readDealerList(allowEmpty bool, readItem func(dealer network.KeyperIndex)) {
 	count := int(binary.BigEndian.Uint16(d.readBytes(indexSize)))
 	if count == 0 && !allowEmpty {
-		d.recordError(fmt.Errorf("list has 0 dealers, expected 1 to %d", d.memberCount))
+		d.recordError(fmt.Errorf("list has 0 dealers, expected 1 to %d", d.dealerCount))
 	}
 	for previous := -1; count > 0 && d.err == nil; count-- {
-		dealer := d.readIndex()
+		dealer := d.readIndex(d.dealerCount)
 		if int(dealer) <= previous {
 			d.recordError(fmt.Errorf("dealer %d follows dealer %d, expected ascending order", dealer, previous))
 		}

@@ -60,7 +60,7 @@ func (k Kind) IsLeaderKind() bool { return k >= KindCloseDealing }
 // Entry is a parsed entry of a board. It is immutable.
 type Entry struct {
 	Kind Kind
-	// Author is the signer. It is 0 for a leader's entry.
+	// Author is the signer, as an index into Session.GetAuthors. It is 0 for a leader's entry.
 	Author network.KeyperIndex
 
 	data      []byte
@@ -129,10 +129,14 @@ func (s *Session) Parse(data []byte) (*Entry, error) {
 	if epoch != s.epoch {
 		return nil, fmt.Errorf("%s is for epoch %d, expected %d", kind, epoch, s.epoch)
 	}
+	// A threshold of repairs would publish the dealer's constant term, which is its share of the same secret.
+	if s.IsResharing() && (kind == KindLateComplaint || kind == KindRepair) {
+		return nil, fmt.Errorf("epoch %d: a resharing accepts no %s", s.epoch, kind)
+	}
 	entry := &Entry{Kind: kind, data: data, sessionID: s.id}
-	input := &decoder{remaining: data[headerSize:], memberCount: len(s.roster.Keypers)}
+	input := &decoder{remaining: data[headerSize:], dealerCount: len(s.GetAuthors(KindDealing).Keypers)}
 	if !kind.IsLeaderKind() {
-		entry.Author = input.readIndex()
+		entry.Author = input.readIndex(len(s.GetAuthors(kind).Keypers))
 		s.parseBody(entry, input)
 		input.readBytes(ed25519.SignatureSize)
 	}
@@ -177,7 +181,7 @@ func (s *Session) Verify(data []byte) (*Entry, error) {
 }
 
 func (s *Session) verifySigned(entry *Entry) error {
-	identity := s.roster.Keypers[entry.Author].Identity
+	identity := s.GetAuthors(entry.Kind).Keypers[entry.Author].Identity
 	offset := len(entry.data) - ed25519.SignatureSize
 	if !identity.VerifyCofactorless(
 		s.computeEntryDigest(entry.Author, entry.data[:offset]),
@@ -205,5 +209,5 @@ func (s *Session) wrapError(entry *Entry, err error) error {
 	if entry.Kind.IsLeaderKind() {
 		return fmt.Errorf("epoch %d: %s: %w", s.epoch, entry.Kind, err)
 	}
-	return fmt.Errorf("epoch %d: %s of %s: %w", s.epoch, entry.Kind, s.roster.Keypers[entry.Author].Name, err)
+	return fmt.Errorf("epoch %d: %s of %s: %w", s.epoch, entry.Kind, s.GetAuthors(entry.Kind).Keypers[entry.Author].Name, err)
 }

@@ -25,6 +25,8 @@ type Step struct {
 	// BadDealers have given this covered member a bad share. Pass the coverage proof
 	// of each to RecoverShare, then compute the step again.
 	BadDealers []network.KeyperIndex
+	// UnconfirmedDealers hold back the endorsement of a resharing. Pass each to ConfirmDealing, then compute the step again.
+	UnconfirmedDealers []network.KeyperIndex
 }
 
 // receivedShare is the participant's share from one dealer.
@@ -33,7 +35,7 @@ type receivedShare struct {
 	value            fr.Element
 }
 
-// Participant is one keyper's side of a DKG. It holds only caches, so a restarted
+// Participant is one keyper's side of a DKG, or a successor's side of a resharing. It holds only caches, so a restarted
 // keyper makes a new one over the same entries. It only reads its board, and is
 // not safe for concurrent use.
 type Participant struct {
@@ -48,6 +50,7 @@ type Participant struct {
 
 	dealingStep Step
 	received    []receivedShare
+	confirmed   []bool
 	secretShare *threshold.SecretShare
 }
 
@@ -75,7 +78,7 @@ func NewParticipant(
 	}
 	return &Participant{
 		board: board, index: network.KeyperIndex(index), identity: identity, decryptionKey: deriveDecryptionKey(decryptionSeed),
-		random: random, Yield: func() {}, received: make([]receivedShare, len(board.dealers)),
+		random: random, Yield: func() {}, received: make([]receivedShare, len(board.dealers)), confirmed: make([]bool, len(board.dealers)),
 	}, nil
 }
 
@@ -87,7 +90,7 @@ func (p *Participant) ComputeStep() (Step, error) {
 		return Step{}, fmt.Errorf("epoch %d: the board has an entry that did not pass Session.Verify", board.session.epoch)
 	}
 	switch {
-	case board.phase == PhaseAborted:
+	case board.phase == PhaseAborted, board.phase == PhaseDealing && board.session.IsResharing():
 		return Step{}, nil
 	case board.phase == PhaseDealing && !board.answered[p.index]:
 		return p.getDealingStep()
@@ -105,6 +108,9 @@ func (p *Participant) ComputeStep() (Step, error) {
 	if p.secretShare == nil && board.session.IsCovered(p.index) {
 		return Step{BadDealers: p.listBadDealers()}, nil
 	}
+	if dealers := p.listUnconfirmedDealers(); len(dealers) > 0 {
+		return Step{SecretShare: p.secretShare, UnconfirmedDealers: dealers}, nil
+	}
 	return Step{SecretShare: p.secretShare, Entry: p.getEntryAfterComplaints()}, nil
 }
 
@@ -121,16 +127,22 @@ func (p *Participant) getDealingStep() (Step, error) {
 	if err != nil {
 		return Step{}, fmt.Errorf("epoch %d: deal: %w", session.epoch, err)
 	}
-	p.Yield()
-	d := session.newDealing(p.index, secrets)
-	session.proveDealing(p.index, d, secrets)
-	p.dealingStep.Entry = p.signEntry(KindDealing, d.encode())
-	if session.GetCoveredCount() > 0 {
-		statement := session.newCoverageStatement(p.index, d)
-		shares := secrets.computeShares(statement.recipients)
-		p.dealingStep.CoverageProof = statement.prove(shares, &secrets.ephemeral, p.Yield).encode()
-	}
+	p.dealingStep = session.buildDealingStep(p.identity, p.index, secrets, nil, p.Yield)
 	return p.dealingStep, nil
+}
+
+func (s *Session) buildDealingStep(identity ed25519.PrivateKey, dealer network.KeyperIndex, secrets *dealerSecrets, head *LogHead, yield func()) Step {
+	yield()
+	d := s.newDealing(dealer, secrets)
+	d.logHead = head
+	s.proveDealing(dealer, d, secrets)
+	step := Step{Entry: s.signEntry(identity, dealer, KindDealing, d.encode())}
+	if s.GetCoveredCount() > 0 {
+		statement := s.newCoverageStatement(dealer, d)
+		shares := secrets.computeShares(statement.recipients)
+		step.CoverageProof = statement.prove(shares, &secrets.ephemeral, yield).encode()
+	}
+	return step
 }
 
 // decryptShares checks each dealer's share by itself. A check of only their sum
@@ -167,7 +179,7 @@ func (p *Participant) RecoverShare(dealer network.KeyperIndex, coverageProof []b
 		share, err = statement.decrypt(proof, p.index, &p.decryptionKey)
 	}
 	if err != nil {
-		return fmt.Errorf("epoch %d: recover the share from %s: %w", session.epoch, session.roster.Keypers[dealer].Name, err)
+		return fmt.Errorf("epoch %d: recover the share from %s: %w", session.epoch, session.GetAuthors(KindDealing).Keypers[dealer].Name, err)
 	}
 	p.received[dealer] = receivedShare{decrypted: true, valid: true, value: share}
 	return nil
@@ -194,17 +206,11 @@ func (p *Participant) listRepairs() (items [][]byte) {
 
 // deriveSecretShare sets secretShare once every qualified dealer's share is valid.
 func (p *Participant) deriveSecretShare() (err error) {
-	if p.secretShare != nil {
+	if p.secretShare != nil || len(p.listBadDealers()) > 0 {
 		return nil
 	}
-	var sum fr.Element
-	for _, dealer := range p.board.GetQualifiedDealers() {
-		if !p.received[dealer].valid {
-			return nil
-		}
-		sum.Add(&sum, &p.received[dealer].value)
-	}
-	if p.secretShare, err = threshold.ParseSecretShare(sum.Marshal()); err != nil {
+	p.secretShare, err = p.board.combination.combineShares(func(dealer network.KeyperIndex) fr.Element { return p.received[dealer].value })
+	if err != nil {
 		return fmt.Errorf("epoch %d: %w", p.board.session.epoch, err)
 	}
 	return nil

@@ -58,26 +58,14 @@ var inverseCofactor = func() fr.Element {
 
 // evaluateScaled returns factor times the subgroup component of the commitment to the share of keyper index.
 func (c commitments) evaluateScaled(index network.KeyperIndex, factor *fr.Element) (product bls12381.G1Affine) {
-	value, scale := c.evaluate(index), new(fr.Element).Mul(factor, &inverseCofactor)
-	product.FromJacobian(value.ScalarMultiplication(value.ClearCofactor(&value), curve.ToInteger(scale)))
+	product.FromJacobian(scaleSubgroupComponent(new(c.evaluate(index)), factor))
 	return product
 }
 
-// sumCommitments returns the commitments, in the subgroup, to the sum of the polynomials.
-func sumCommitments(polynomials []commitments) commitments {
-	sums := make(commitments, len(polynomials[0]))
-	for degree := range sums {
-		var sum bls12381.G1Jac
-		sum.FromAffine(&polynomials[0][degree])
-		for _, polynomial := range polynomials[1:] {
-			sum.AddMixed(&polynomial[degree])
-		}
-		if !sum.IsInSubGroup() {
-			sum.ScalarMultiplication(sum.ClearCofactor(&sum), curve.ToInteger(&inverseCofactor))
-		}
-		sums[degree].FromJacobian(&sum)
-	}
-	return sums
+// scaleSubgroupComponent sets point to factor times its subgroup component, and returns it.
+func scaleSubgroupComponent(point *bls12381.G1Jac, factor *fr.Element) *bls12381.G1Jac {
+	scale := new(fr.Element).Mul(factor, &inverseCofactor)
+	return point.ScalarMultiplication(point.ClearCofactor(point), curve.ToInteger(scale))
 }
 
 // interpolateShare returns the share of keyper target, given a threshold of shares.

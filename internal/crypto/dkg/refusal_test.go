@@ -154,25 +154,28 @@ func FuzzEntry(f *testing.F) {
 	for i, entry := range entries {
 		f.Add(entry.Bytes(), uint8(i))
 	}
-	f.Fuzz(func(t *testing.T, data []byte, prefixLength uint8) {
-		entry, err := h.session.Parse(data)
-		if err != nil {
-			return
+	f.Fuzz(h.checkFuzzedEntry)
+}
+
+func (h *harness) checkFuzzedEntry(t *testing.T, data []byte, prefixLength uint8) {
+	entries := h.board.GetEntries()
+	entry, err := h.session.Parse(data)
+	if err != nil {
+		return
+	}
+	if _, err := h.session.Parse(append(bytes.Clone(data), 0)); err == nil {
+		t.Fatal("accepted a trailing byte")
+	}
+	if entry.dealing != nil && !bytes.Contains(data, entry.dealing.encode()) {
+		t.Fatal("accepted a second encoding of a dealing")
+	}
+	board := NewBoard(h.session)
+	for _, previous := range entries[:int(prefixLength)%len(entries)] {
+		if err := board.Apply(previous); err != nil {
+			t.Fatal(err)
 		}
-		if _, err := h.session.Parse(append(bytes.Clone(data), 0)); err == nil {
-			t.Fatal("accepted a trailing byte")
-		}
-		if entry.dealing != nil && !bytes.Contains(data, entry.dealing.encode()) {
-			t.Fatal("accepted a second encoding of a dealing")
-		}
-		board := NewBoard(h.session)
-		for _, previous := range entries[:int(prefixLength)%len(entries)] {
-			if err := board.Apply(previous); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if board.Apply(entry) == nil && board.Check(entry) == nil {
-			t.Fatalf("the board accepts a %s twice", entry.Kind)
-		}
-	})
+	}
+	if board.Apply(entry) == nil && board.Check(entry) == nil {
+		t.Fatalf("the board accepts a %s twice", entry.Kind)
+	}
 }

@@ -18,7 +18,7 @@ func (p *Participant) DeriveScheduledShare(record *network.EpochRecord, entries 
 	if record.RosterHash != session.rosterHash {
 		return nil
 	}
-	dealings := make([]*dealing, len(session.roster.Keypers))
+	dealings := make([]*dealing, len(p.board.dealers))
 	for _, data := range entries {
 		entry, err := session.Parse(data)
 		if err != nil {
@@ -31,7 +31,7 @@ func (p *Participant) DeriveScheduledShare(record *network.EpochRecord, entries 
 			dealings[entry.complaints[i].dealer] = nil
 		}
 	}
-	var sum fr.Element
+	var qualified []network.KeyperIndex
 	for dealer, d := range dealings {
 		if d == nil {
 			continue
@@ -39,11 +39,14 @@ func (p *Participant) DeriveScheduledShare(record *network.EpochRecord, entries 
 		if p.Yield(); !d.ephemeralKey.IsInSubGroup() {
 			return nil
 		}
-		sharedPoint := curve.MultiplySecretG1(&d.ephemeralKey, &p.decryptionKey)
-		pad := session.computePad(network.KeyperIndex(dealer), p.index, d, sharedPoint)
-		sum.Add(&sum, &d.ciphertexts[p.index]).Sub(&sum, &pad)
+		qualified = append(qualified, network.KeyperIndex(dealer))
 	}
-	share, err := threshold.ParseSecretShare(sum.Marshal())
+	share, err := session.newCombination(qualified).combineShares(func(dealer network.KeyperIndex) fr.Element {
+		p.Yield()
+		d := dealings[dealer]
+		pad := session.computePad(dealer, p.index, d, curve.MultiplySecretG1(&d.ephemeralKey, &p.decryptionKey))
+		return *pad.Sub(&d.ciphertexts[p.index], &pad)
+	})
 	if err != nil || share.ComputeVerificationKey() != record.VerificationKeys[p.index] {
 		return nil
 	}

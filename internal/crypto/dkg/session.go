@@ -21,7 +21,7 @@ const (
 	VersionCoverage = 2
 )
 
-// Session holds the parameters of one DKG. It is safe for concurrent use.
+// Session holds the parameters of one DKG or resharing. It is safe for concurrent use.
 type Session struct {
 	networkID  network.Hash
 	epoch      network.Epoch
@@ -34,6 +34,9 @@ type Session struct {
 	version       int
 	covered       []network.KeyperIndex
 	getRecipients func() []recipient
+
+	// previous is the epoch whose secret is reshared, or nil in a DKG.
+	previous *network.VerifiedEpoch
 }
 
 // NewSession returns the session of VersionRepair in which the keypers of a validated roster generate the key of epoch.

@@ -35,7 +35,7 @@ func BenchmarkCombine(b *testing.B) {
 		b.Run(fmt.Sprintf("%d-of-%d-weights", size[1], size[0]), func(b *testing.B) {
 			var weights []big.Int
 			for b.Loop() {
-				weights, _ = computeLagrangeWeights(indexes)
+				weights, _ = ComputeLagrangeWeights(indexes)
 			}
 			var bitCount int
 			for i := range weights {

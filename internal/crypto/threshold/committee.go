@@ -73,7 +73,7 @@ func (c *Committee) CombineAll(indexes []network.KeyperIndex, shareLists [][]Sha
 			}
 		}
 	}
-	weights, scale := computeLagrangeWeights(indexes)
+	weights, scale := ComputeLagrangeWeights(indexes)
 	sums := curve.SumAllMultiples(lists, weights)
 	if slices.Contains(curve.CheckSubgroup(sums), false) {
 		return nil, fmt.Errorf("%w: the combined point is the identity or outside the subgroup", ErrInvalidShare)

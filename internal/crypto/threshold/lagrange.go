@@ -8,13 +8,13 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// computeLagrangeWeights returns integers such that scale·weights[i] is the
+// ComputeLagrangeWeights returns integers such that scale·weights[i] is the
 // Lagrange coefficient at 0 of the distinct indexes[i], modulo the group order.
 //
 // The coefficients are fractions of products of small integers. Over their
 // common denominator they have about 90 bits at 43 of 64 instead of 255, and the
 // cost of a combination is proportional to that length.
-func computeLagrangeWeights(indexes []network.KeyperIndex) (weights []big.Int, scale *big.Int) {
+func ComputeLagrangeWeights(indexes []network.KeyperIndex) (weights []big.Int, scale *big.Int) {
 	// With x = index + 1, coefficient i is Πx / (x[i]·Π(x[j] − x[i])).
 	weights = make([]big.Int, len(indexes))
 	numerator, commonMultiple := big.NewInt(1), big.NewInt(1)
