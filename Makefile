@@ -100,7 +100,7 @@ simulate:
 	go test ./internal/testing/simulation -timeout 0 -run TestSeeds -v -seed-count $(SEEDS)
 
 simulate-mutations:
-	go test ./internal/testing/simulation -timeout 0 -run TestMutationsAreFound -v -mutations
+	go test ./internal/testing/simulation ./internal/protocol/auction -timeout 0 -run TestMutationsAreFound -v -mutations
 
 # Runs SEEDS seeds of the node simulation on all cores. SEED=N replays one, and LOG=FILE saves its nodes' logs.
 FIRST_SEED ?= 1

@@ -7,7 +7,7 @@ The difficulty is who decides. If the exchange held a part of the key, it could 
 It can only ask for changes, in a log that ends for each auction before any keyper computes a share.
 
 Figures are for 43 of 64 keypers. 42 stands for `t − 1`. 21 stands for `2t − n − 1` where safety is concerned, and for `n − t` where progress is.
-The last three sections are the plan for the implementation. The arguments are model-written, and no proof assistant has checked them.
+From "What is reused" on, this page is the plan and the record of the implementation. The arguments are model-written, and no proof assistant has checked them.
 
 ## Terms
 
@@ -49,7 +49,7 @@ auctions of that key for good, also cancelled ones. Resharing cannot change that
 With one round a second:
 
 1. At round 1,000 the exchange signs `create`: close at 5,000, open at 5,100, latest 9,000, cancellable. A gateway checks the credential and forwards it.
-2. The registry's leader sends a probe, which answers 1,000. It builds record 7 with that round, commits it and stores it at 43 keypers as its proposal.
+2. The registry's leader builds record 7 with round 1,000, and a majority signs that no later round is due. The leader commits it and stores it at 43 keypers as its proposal.
 3. A registry majority signs record 7. Each keyper validates it, syncs it and votes. With 43 votes it is final, and the exchange gets its acknowledgement.
 4. A trader fetches the final commands, verifies them and sees the terms. It seals a bid to the identity, naming closing round 5,000.
 5. At 4,000 the exchange postpones to close at 6,000 and open at 6,100. New bids name 6,000. The first bid stays valid, since the identity is the same.
@@ -74,13 +74,16 @@ Had the exchange cancelled at 6,089, no lock could follow, and no keyper would e
 
 ### The log
 
-- **L1.** A record's round is the answer to a probe that was sent after its commands arrived, and no lower than its predecessor's. The leader proposes it once it has that round's trigger.
+- **L1.** A record's round is no lower than its predecessor's. The leader sends the finished record to the registry nodes as a **probe**. A node signs it if it has ticked no later round, the round is at most
+  2 s ahead, and the roster version is its latest confirmed one. Everyone requires a majority of these signatures, so a leader cannot backdate a command.
 - **L2.** A lock is for a pending auction whose deadline has come, and repeats its state. Locks are numbered from 1, in the order of opening round and then creation, and skip no auction.
   With C3, opening rounds never decrease along the lock numbers.
 - **L3.** Nothing follows an auction's lock or cancellation.
 - **L4.** The registry signs a record only once it is committed, its predecessor is final, and 43 keypers have synced it as the **proposal**, in a `quorum.Register`.
-  A new leader reads that register with a fence, and the log, from 43 keypers. It finishes the proposal that it finds before it makes another.
+  A new leader reads that register with a fence, and the log, from 43 keypers. For the next index it takes the first that exists of: a final record, a signed record that any keyper
+  reports, the group's committed record, and the register's proposal, validated again with its probe. A node never signs two records for one index.
 - **L5.** Only final records are acknowledged, served, sealed to or acted on. The minimum of 22 keypers does not apply, and neither does lifting it.
+- **L6.** A record starts at least 250 ms after its predecessor, because it costs fsyncs on the disks that rounds need. Due locks go in first. Nodes replay the log in the background, and rounds never wait for that.
 
 ### Keypers
 
@@ -89,6 +92,10 @@ Had the exchange cancelled at 6,089, no lock could follow, and no keyper would e
 - **K2.** It votes for one record per index, and syncs that record first. A final record replaces a conflicting one for which it has voted.
 - **K3.** It computes a share only for a final lock, and saves it. It sends it on the trigger of the lock's opening round, and on no other condition.
 - **K4.** It serves its final records to every peer. A node that gets a share of an unknown lock fetches them from the sender.
+- **K5.** After every start it reads the head and the last voted record of 43 keypers, itself included unless its disk is empty. It votes only once it has the highest verified head, and adopts a signed record
+  of the next index as its own vote if it has none. So replaced disks do not accumulate as faults.
+- **K6.** A wiped keyper derives its secret shares from the boards, with `DeriveScheduledShare` or a coverage proof. Every keyper and registry node keeps the boards and proofs of the sharings that are still needed,
+  so one copy is enough, also after a recovery of the registry. The verification keys in the log prove the result.
 
 ### Committee changes
 
@@ -101,6 +108,12 @@ Had the exchange cancelled at 6,089, no lock could follow, and no keyper would e
 - **H5.** A successor votes for the erasure that retires the old committee only once it holds the handover's last record, a share of every live key, and the releases of all locks that name old sharings.
   The 48-hour limit on that vote does not apply to this condition.
 
+Roster changes and rounds never wait for a handover. After quick changes from A to B to C, the log goes straight to C unless it has B's key already; then it passes through B.
+43 keypers of each committee on that path must run until they are retired. A network makes its first long-term key on the first request for one, so without auctions it has no log, and H5 holds nothing back.
+
+If 22 keypers of the log's committee lose their key directories before a handover ends, the log cannot continue, even with no auction pending. Only that committee could show that none is.
+Erasures then stop, and after 64 epochs so do new hourly keys; rounds go on under the last one. An operator's way out, a new log that the successor approves, is not designed.
+
 ### Bids
 
 Format 2 has the layout of format 1. Byte 0 is 2, the round is the closing round, and the epoch field holds the auction's **number**, which the log assigns from 1.
@@ -108,8 +121,10 @@ Format 2 has the layout of format 1. Byte 0 is 2, the round is the closing round
 - **B1.** The identity takes the place of the market ID in the digests `bid`, `receipt`, `bid-root`, `incomplete-bid-root`, `bid-set`, `anchor` and `anchor-denial`, and of the epoch hash in `bid-key`.
   So no signature on an auction's bids passes for one on a round's, and the verifiers in `proof` work unchanged.
 - **B2.** The pairing value is `e(P, H(identity))^r`, where `H` has the tag `TUVALO_AUCTION_V1_BLS12381G2_XMD:SHA-256_SSWU_RO_`.
-- **B3.** A gateway admits a bid for any closing round of a final version that has not closed, after the usual probe and reservation. It refuses one while it knows the auction to be halted or cancelled.
+- **B3.** A gateway admits a bid for any closing round of a final version that has not closed, after the usual probe and reservation. It refuses one for a halted or cancelled auction.
+  The probe's answers carry the last final index, which a registry majority holds before any acknowledgement, and the gateway waits for that record. So do `GetAuction` and `ListAuctions`. A trader's bid IDs are unique per auction.
 - **B4.** Each pair of auction and closing round has its own segment, bid set, anchor, reservation and mark. No round contains such a bid. Exactly the lock's closing rounds count.
+  Each needs a bid set and an anchor, also if it is empty. The auction's anchor status is the weakest of theirs.
 - **B5.** A recovery marks every reserved pair, also beyond the schedule. A mark never voids an anchored set.
 - **B6.** The registry keeps the anchors, and the gateways the bids, until `bid_retention` after the opening or the cancellation. A market with such bids cannot be removed.
 
@@ -118,7 +133,7 @@ The registry starts no long-term DKG until every node has wire level 5. Without 
 ## Security argument
 
 **Lemma 1: there is one final record per index.** With at most 21 faulty keypers, two sets of 43 share a correct one, which votes once (K2). Both records need the same committee, because the records
-before them determine it. The last record of a handover needs both committees, so 43 successors hold the whole log when they take over.
+before them determine it. A second log under another committee would have none of this one's keys (H3). The last record of a handover needs both committees, so 43 successors hold the whole log when they take over.
 With an honest registry, no second record is signed. Within one history Raft ensures that. After a restore, the read of L4 meets a correct holder of every proposal that was signed, and its fence stops an older leader.
 
 **Lemma 2: an auction key exists only after a final lock and its trigger.** Sealing is Boneh-Franklin encryption to the identity, so opening needs 43 shares of one sharing, and one comes from a correct keyper (K3).
@@ -152,6 +167,7 @@ Reading needs a final lock (lemma 2). From then on:
 | Cut off the registry, watch the market, and cancel after the deadline | The probe follows the command's arrival (L1) |
 
 As with a round, gateways can refuse to hand out anchored bids, which the anchor and the receipts then prove, and they are trusted for the cutoff of a set without an anchor.
+A lying leader can also hold back a cancellation that was probed in time, and commit it after the deadline. Any other record voids it, so it never follows a lock or a reading.
 
 ### 3. Once changes have ended, the key is released
 
@@ -202,21 +218,23 @@ A cancellation's evidence shows that the key will not be released within the bou
 | DKG at a keyper | `epochkeys.BoardCopy`, `task.go`, `registry.go`, `lost_boards.go`, `node/boardcopy` | `Ledger` becomes an interface: which sessions exist, which records are authoritative, what may be erased. The second one reads `auction.State` |
 | Release | `release.Machine` with `rangesync`, `releasedriver.Releaser`, `roundlog`, `sharelog`, `keystore.KeyShareStore` | A lock's number is the `network.Round`. `maxLiveStep`, message kinds, subdirectories and metric labels move to `Config`. `CurveBackend` takes a function for preimages. `Follower` becomes an interface |
 | Its inputs | `ScheduleEntry`, `trigger.Trigger` | One entry per lock, with its sharing. The machine's trigger is `State.GetDueLock(round)`. `KeyShareStore.Read` compares the trigger with the lock's opening round |
-| Its signatures | `network.Attest`, `proof.Proof` | The release signs `Lock.ComputeReleaseDigest`. Attestations take `auction.ComputeAttestationScope` for the network ID |
+| Its signatures | `network.Attest`, `proof.Proof` | The release signs a new digest of the lock and the key. Attestations take a digest of the network ID, under a new domain, in its place. `threshold` gains the preimage of B2 |
 | Proposals | `quorum.Register` in `RegistryGroup` | A write that needs 43 holders. Values merge by index, then generation and term; the fence is the generation and term |
 | Segments | `bidstore.SegmentID`, `Extent`, `backfill`, `bidlog` | `SegmentID` and the state keys gain the auction's number, 0 for rounds. The close of round r closes every set of r. Expiry is per auction, beside the watermark. A second archive kind is indexed by lock |
-| Bid IDs | The ID index | It expires by the watermark, so an auction's IDs are unique per closing round instead, in the state until that set expires |
+| Bid IDs | The ID index | It expires by the watermark, so an auction's IDs go into the state database, under its number, until it expires |
 | Anchors | `anchor.Countersigner`, `Collector`, `Inquiry`, `anchorstore`, `gateway/anchoring` | The key (market, round) gains the number. Offers of one round travel together. A node denies the sets of its final log that it has not countersigned, also when it learns of them late |
 | Reservations, marks | `witness`, `bidlog.RecoveryMark` | A second `roundset.Set`, of auction numbers. A recovery marks each such auction's sets that closed after the survivor's last close, or are still open |
 | Opening | `bid.Target`, `compute/`, the openers | `Target` gains the identity. Workers pair `U` with any key; where they verify it, they need the preimage |
 
 ## Messages
 
-Records and commands travel as bytes in their canonical encoding, which [package auction](../internal/protocol) defines.
+Records and commands travel as bytes in their canonical encoding, which [package auction](../internal/protocol/auction/doc.go) defines.
 
 | Call | From, to | Request | Answer |
 |---|---|---|---|
 | `SubmitAuctionCommand` | Exchange to gateway to registry leader | Signed command | The auction's excerpts, or a refusal. A timeout has an unknown outcome until the command's last round |
+| `ProbeAuctionRecord` | Registry leader to registry nodes | Record | Signature, or the node's round |
+| `ReadAuctionVote` | Registry leader or starting keyper to keypers | | Head, and last voted record |
 | `VoteAuctionRecord` | Registry leader to keypers | Signed record | Signature, or the keyper's head |
 | `AuctionHead` | Any node to its peers, on a change and on connecting | Index and hash | None |
 | `FetchAuctionRecords` | Any node to any peer | First index | Final records, up to 1 MiB |
@@ -248,3 +266,33 @@ func (l *Log) Subscribe() <-chan struct{}
 | 5. Clients | `bid`, `proof`, `client`, `cli`, `sdk/typescript`, the live page | Format 2 (first, for part 4), B1, B2, evidence files, demo, tutorial | The commands |
 
 Part 4 is the largest, and divides into storage and anchors. The checker's rules and the node simulation's workload follow part 1, and the test on real processes follows all five.
+The scope `manage-auctions` verifies already; adding it to `credential.Scopes` lets it be issued.
+
+## The second reading
+
+A second model attacked the first version. It found no way to read and then veto, and these faults:
+
+| Finding | Now |
+|---|---|
+| The probe was the leader's word. One lying node could backdate a cancellation by weeks | L1: signed probes |
+| One lying node could plant a proposal in the register, and make a new leader sign a second record | L4's order. A restore together with such a node can still split the votes and stop the log, but not fork it |
+| Wiped keypers stayed faulty, and had no source for a share after 80 days | K5, K6 |
+| A lagging gateway gave receipts after an acknowledged cancellation | B3 |
+| Bid IDs were unique per closing round, so a retry after a postponement made a second bid | B3 |
+| Gateways could add the set of an empty closing round after reading | B4 |
+| A handover could block a retirement in a network without auctions | The first key is made on demand. A lost committee remains open |
+| Nothing limited the rate of records | L6 |
+
+## Measurements
+
+One core of a busy AMD EPYC, with `go test -bench 'DKG/43|Resharing' ./internal/crypto/dkg`.
+
+| Work of one keyper | Time |
+|---|---|
+| An hourly DKG before and after the resharing was added, alternately | 145, 116, 138 ms; 129, 108, 110 ms. The difference is noise, and the vectors are unchanged |
+| Resharing one key, as a dealer and as a successor; one run | 18 ms, 119 ms |
+| The same with 21 successors absent; one run | 207 ms, 3.5 s. A successor verifies 43 coverage proofs, so this work must yield to releases |
+
+`auction.TestNoAuctionIsBothCancelledAndLocked` runs the real voters with lying and rolled-back keypers, and a lying or restored registry, through a handover between committees of four.
+Each of five removed conditions fails it within seven seeds: one vote per index, saving the vote, the keyper's validation, the full threshold, and the registry's majority.
+300 seeds pass, with 1,091 cancellations, 1,022 locks and 149 handovers. Verifying and applying 10,000 creations takes 0.6 s with such committees (`BenchmarkReplay`).

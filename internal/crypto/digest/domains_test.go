@@ -14,7 +14,7 @@ import (
 func TestEveryDomainIsDefinedOnceAndDocumented(t *testing.T) {
 	module, pattern, owners := os.DirFS("../../.."), regexp.MustCompile(`"tuvalo/([a-z-]+)/v1"`), map[string]string{}
 	var documentation []byte
-	documentationPaths := []string{"docs/design/cryptography.md", "internal/crypto/dkg/doc.go", "internal/storage/keystore/keys.go"}
+	documentationPaths := []string{"docs/design/cryptography.md", "internal/crypto/dkg/doc.go", "internal/protocol/auction/doc.go", "internal/storage/keystore/keys.go"}
 	for _, path := range documentationPaths {
 		text, err := fs.ReadFile(module, path)
 		if err != nil {

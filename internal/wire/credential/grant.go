@@ -24,7 +24,10 @@ const (
 	ScopeRevokeCredentials Scope = "revoke-credentials"
 )
 
-// Scopes lists every scope.
+// ScopeManageAuctions lets a key sign the commands of package auction. No server takes those yet, so it cannot be issued.
+const ScopeManageAuctions Scope = "manage-auctions"
+
+// Scopes lists every scope that can be issued.
 var Scopes = []Scope{ScopeReadBids, ScopeManageTraders, ScopeRevokeCredentials}
 
 const (
@@ -69,11 +72,11 @@ func (g Grant) IsRoot() bool { return g.ID == ID(g.Issuer) }
 // Allows reports whether the holder may make the calls of scope.
 func (g Grant) Allows(scope Scope) bool { return g.IsRoot() || slices.Contains(g.Scopes, scope) }
 
-func (g Grant) validate() error {
+func (g Grant) validate(knownScopes []Scope) error {
 	switch {
 	case !namePattern.MatchString(g.Name) || strings.EqualFold(g.Name, RootName):
 		return fmt.Errorf("name %.80q must match %s and must not be %q", g.Name, namePattern, RootName)
-	case len(g.Scopes) == 0 || slices.ContainsFunc(g.Scopes, func(scope Scope) bool { return !slices.Contains(Scopes, scope) }):
+	case len(g.Scopes) == 0 || slices.ContainsFunc(g.Scopes, func(scope Scope) bool { return !slices.Contains(knownScopes, scope) }):
 		return fmt.Errorf("scopes are %.80q, expected one or more of %q", g.Scopes, Scopes)
 	}
 	return nil
@@ -109,7 +112,7 @@ func (c *grantClaims) readGrant() (Grant, error) {
 		(*network.Identity)(&grant.ID).UnmarshalText([]byte(c.Subject)),
 		grant.Issuer.UnmarshalText([]byte(c.Issuer)),
 		grant.MarketID.UnmarshalText([]byte(strings.TrimPrefix(c.Audience[0], grantAudiencePrefix))),
-		grant.validate(),
+		grant.validate(append(slices.Clip(Scopes), ScopeManageAuctions)),
 	)
 	if err == nil && grant.IsRoot() {
 		err = errors.New("the grant's subject is its issuer")
@@ -235,7 +238,7 @@ func ValidateTerms(name string, lifetime time.Duration, scopes []Scope) error {
 	if lifetime < time.Second || lifetime > MaxGrantLifetime {
 		return fmt.Errorf("lifetime is %s, expected 1s to %s", lifetime, MaxGrantLifetime)
 	}
-	return Grant{Name: name, Scopes: scopes}.validate()
+	return Grant{Name: name, Scopes: scopes}.validate(Scopes)
 }
 
 // Issue is IssueForGeneration without a generation.

@@ -1,0 +1,91 @@
+package auction
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// FirstEpoch is the lowest number of a sharing. The epochs of rounds stay below it, so
+// no hourly key, whose shares are soon erased, can pass for a long-term key.
+const FirstEpoch network.Epoch = 1 << 40
+
+// Key is a long-term key.
+type Key struct {
+	// Sharing is the newest one.
+	Sharing      *network.VerifiedEpoch
+	CreatedRound network.Round
+	pendingCount int
+}
+
+// keyring holds the long-term keys and decides which committees vote.
+type keyring struct {
+	// keys are in the order of creation.
+	keys []Key
+	// committee is nil while there is no key. During a handover, the newest key has other keypers.
+	committee *network.Roster
+	lastEpoch network.Epoch
+}
+
+// hasSameKeypers also compares encryption keys, since a keyper must be able to derive its share from the board.
+func hasSameKeypers(a, b *network.Roster) bool {
+	return a.Threshold == b.Threshold && slices.EqualFunc(a.Keypers, b.Keypers, func(x, y network.Member) bool {
+		return x.Identity == y.Identity && x.EncryptionKey == y.EncryptionKey
+	})
+}
+
+func (k *keyring) findKey(publicKey network.G1) *Key {
+	if index := slices.IndexFunc(k.keys, func(key Key) bool { return key.Sharing.Record.PublicKey == publicKey }); index >= 0 {
+		return &k.keys[index]
+	}
+	return nil
+}
+
+func (k *keyring) getNewest() *network.VerifiedEpoch { return k.keys[len(k.keys)-1].Sharing }
+
+func (k *keyring) listLiveKeys() []Key {
+	return slices.DeleteFunc(slices.Clone(k.keys), func(key Key) bool { return key.pendingCount == 0 && key.Sharing != k.getNewest() })
+}
+
+// getSuccessor returns committee unless a handover is running.
+func (k *keyring) getSuccessor() *network.Roster {
+	if k.committee == nil || hasSameKeypers(k.committee, k.getNewest().Roster) {
+		return k.committee
+	}
+	return k.getNewest().Roster
+}
+
+// listUnsharedKeys returns the live keys that the successor lacks.
+func (k *keyring) listUnsharedKeys() []Key {
+	return slices.DeleteFunc(k.listLiveKeys(), func(key Key) bool { return hasSameKeypers(key.Sharing.Roster, k.getSuccessor()) })
+}
+
+func (k *keyring) addSharing(sharing *network.VerifiedEpoch, round network.Round) error {
+	epoch, roster, key, successor := sharing.Record.Epoch, sharing.Roster, k.findKey(sharing.Record.PublicKey), k.getSuccessor()
+	switch minimum := max(FirstEpoch-1, k.lastEpoch); {
+	case epoch <= minimum:
+		return fmt.Errorf("sharing has epoch %d, expected one above %d", epoch, minimum)
+	case k.committee == nil:
+		k.committee = roster
+	case roster.Version < k.getNewest().Roster.Version:
+		return fmt.Errorf("sharing %d returns to roster version %d", epoch, roster.Version)
+	case successor != k.committee && !hasSameKeypers(roster, successor):
+		return fmt.Errorf("sharing %d is for roster version %d, but the handover to version %d is not finished", epoch, roster.Version, successor.Version)
+	case key != nil && !slices.Contains(k.listUnsharedKeys(), *key):
+		return fmt.Errorf("sharing %d reshares a key that needs no resharing", epoch)
+	}
+	if k.lastEpoch = epoch; key != nil {
+		key.Sharing = sharing
+	} else {
+		k.keys = append(k.keys, Key{Sharing: sharing, CreatedRound: round})
+	}
+	return nil
+}
+
+// finishHandover runs between records, so that both committees vote on the one that ends a handover.
+func (k *keyring) finishHandover() {
+	if len(k.listUnsharedKeys()) == 0 {
+		k.committee = k.getSuccessor()
+	}
+}

@@ -1,0 +1,151 @@
+package auction
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+type qualifiedName struct {
+	marketID network.Hash
+	name     string
+}
+
+// State is the result of the final records so far. The zero value is the empty log.
+// Apply needs exclusive access; the other methods only read.
+type State struct {
+	head    Header
+	hash    network.Hash
+	keyring keyring
+	// auctions and locks are indexed by their numbers minus one.
+	auctions []*Auction
+	locks    []*Lock
+	numbers  map[qualifiedName]Number
+	sharings []*network.VerifiedEpoch
+	// pending is in the order of compareOpenings, which is that of the future locks.
+	pending     []*Auction
+	eventCounts map[event]int
+}
+
+func compareOpenings(a, b *Auction) int {
+	return cmp.Or(cmp.Compare(a.GetOpeningRound(), b.GetOpeningRound()), cmp.Compare(a.Number, b.Number))
+}
+
+// GetHead returns the index and hash of the last record, or zeros.
+func (s *State) GetHead() (index uint64, hash network.Hash) { return s.head.Index, s.hash }
+
+// GetAuction returns nil if no auction has number.
+func (s *State) GetAuction(number Number) *Auction { return getNumbered(s.auctions, uint64(number)) }
+
+// GetLock returns nil if no lock has number.
+func (s *State) GetLock(number LockNumber) *Lock { return getNumbered(s.locks, uint64(number)) }
+
+func getNumbered[T any](items []*T, number uint64) *T {
+	if number == 0 || number > uint64(len(items)) {
+		return nil
+	}
+	return items[number-1]
+}
+
+// FindAuction returns nil if the market has never used name.
+func (s *State) FindAuction(marketID network.Hash, name string) *Auction {
+	return s.GetAuction(s.numbers[qualifiedName{marketID, name}])
+}
+
+// ListAuctions yields the auctions of all markets whose numbers are above after, in that order.
+func (s *State) ListAuctions(after Number) iter.Seq[*Auction] {
+	return slices.Values(s.auctions[min(after, Number(len(s.auctions))):])
+}
+
+// GetDueLock returns the last lock whose key may be released once round is triggered, or 0. So may all earlier ones.
+func (s *State) GetDueLock(round network.Round) LockNumber {
+	return LockNumber(sort.Search(len(s.locks), func(i int) bool { return s.locks[i].OpeningRound > round }))
+}
+
+// FindSharing returns the sharing that has epoch, such as that of a lock, or nil.
+func (s *State) FindSharing(epoch network.Epoch) *network.VerifiedEpoch {
+	index := slices.IndexFunc(s.sharings, func(sharing *network.VerifiedEpoch) bool { return sharing.Record.Epoch == epoch })
+	return getNumbered(s.sharings, uint64(index+1))
+}
+
+// ListLiveKeys returns the keys of the pending auctions and, as its last element, the one for new auctions.
+func (s *State) ListLiveKeys() []Key { return s.keyring.listLiveKeys() }
+
+// GetHandover returns the keys that await a resharing, and the only roster to which a keyper may deal them.
+// Outside a handover, keys is empty and successor is the log's committee.
+func (s *State) GetHandover() (successor *network.Roster, keys []Key) {
+	return s.keyring.getSuccessor(), s.keyring.listUnsharedKeys()
+}
+
+// Check returns nil if record may follow the head. It does not look at the votes on the record.
+func (s *State) Check(chain *network.Chain, record *Record) error {
+	_, err := s.rebuildDraft(chain, record)
+	return record.wrapError(err)
+}
+
+// rebuildDraft requires that the record's inputs give the same record, so validation and proposal cannot disagree.
+func (s *State) rebuildDraft(chain *network.Chain, record *Record) (*Draft, error) {
+	if record.Index != s.head.Index+1 || record.Previous != s.hash {
+		return nil, fmt.Errorf("%w: it does not follow record %d with hash %s", ErrConflict, s.head.Index, s.hash)
+	}
+	draft, err := s.NewDraft(chain, record.RosterVersion, record.Round)
+	for i := 0; err == nil && i < len(record.Operations); i++ {
+		err = draft.addOperation(record.Operations[i])
+	}
+	if err != nil {
+		return nil, err
+	}
+	if rebuilt := draft.GetRecord(); rebuilt == nil || rebuilt.ComputeHash(chain.ID) != record.ComputeHash(chain.ID) {
+		return nil, fmt.Errorf("%w: it is empty, or its committees, numbers or locks are not those that the log determines", ErrMalformed)
+	}
+	return draft, nil
+}
+
+// Apply appends a final record. If it returns an error, the state is unchanged.
+//
+// It validates the record although a threshold has voted for it: one correct keyper then suffices to uphold the terms.
+func (s *State) Apply(chain *network.Chain, certificate *Certificate) error {
+	if err := certificate.VerifyFinal(chain); err != nil {
+		return err
+	}
+	draft, err := s.rebuildDraft(chain, &certificate.Record)
+	if err != nil {
+		return certificate.wrapError(err)
+	}
+	if s.numbers == nil {
+		s.numbers, s.eventCounts = map[qualifiedName]Number{}, map[event]int{}
+	}
+	s.head, s.hash, s.keyring = certificate.Header, certificate.ComputeHash(chain.ID), draft.keyring
+	s.keyring.finishHandover()
+	if draft.sharing != nil {
+		s.sharings = append(s.sharings, draft.sharing)
+	}
+	for _, next := range draft.results {
+		s.storeAuction(next)
+	}
+	for event, change := range draft.eventCounts {
+		if s.eventCounts[event] += change; s.eventCounts[event] == 0 {
+			delete(s.eventCounts, event)
+		}
+	}
+	return nil
+}
+
+func (s *State) storeAuction(next *Auction) {
+	if current := s.GetAuction(next.Number); current == nil {
+		s.auctions, s.numbers[qualifiedName{next.MarketID, next.Name}] = append(s.auctions, next), next.Number
+	} else if index, found := slices.BinarySearchFunc(s.pending, current, compareOpenings); found {
+		s.pending = slices.Delete(s.pending, index, index+1)
+	}
+	s.auctions[next.Number-1] = next
+	if next.IsPending() {
+		index, _ := slices.BinarySearchFunc(s.pending, next, compareOpenings)
+		s.pending = slices.Insert(s.pending, index, next)
+	} else if next.Status == StatusLocked {
+		s.locks = append(s.locks, next.Lock)
+	}
+}

@@ -1,0 +1,64 @@
+package auction
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// ErrAlreadyVoted refuses a second record for one index.
+var ErrAlreadyVoted = errors.New("already voted for another record")
+
+// Voter is a keyper's rule for signing records. It is not safe for concurrent use.
+//
+// It only reads its State. So a final record overrides a conflicting vote: State.Apply takes it, and voting goes on at the next index.
+type Voter struct {
+	key   ed25519.PrivateKey
+	state *State
+	voted *Certificate
+	save  func(*Certificate) error
+}
+
+// NewVoter returns the voter of the keyper that has key. save must sync its argument, and every
+// final record before it. voted is the last value that save has synced, or nil.
+func NewVoter(key ed25519.PrivateKey, state *State, voted *Certificate, save func(*Certificate) error) *Voter {
+	return &Voter{key, state, voted, save}
+}
+
+// Vote signs a record that the registry has signed. chain ends with the keyper's latest
+// roster, and triggered is its latest verified trigger. A repeated call returns the same signature.
+func (v *Voter) Vote(chain *network.Chain, signed *Certificate, triggered network.Round) (network.Signature, error) {
+	hash := signed.ComputeHash(chain.ID)
+	isRepeated := v.voted != nil && v.voted.ComputeHash(chain.ID) == hash
+	if v.voted != nil && v.voted.Index >= signed.Index && !isRepeated {
+		return network.Signature{}, signed.wrapError(fmt.Errorf("%w at index %d", ErrAlreadyVoted, v.voted.Index))
+	}
+	if err := v.checkRecord(chain, signed, triggered); err != nil {
+		return network.Signature{}, err
+	}
+	if !isRepeated {
+		// Sync before signing: a keyper that forgot a vote could sign a conflicting record.
+		if err := v.save(signed); err != nil {
+			return network.Signature{}, signed.wrapError(err)
+		}
+		v.voted = signed
+	}
+	return network.Sign(v.key, hash), nil
+}
+
+func (v *Voter) checkRecord(chain *network.Chain, signed *Certificate, triggered network.Round) error {
+	// The keys of removed registry nodes may be stolen.
+	if latest := chain.GetLatestRoster().Version; signed.RegistryVersion < latest {
+		return signed.wrapError(fmt.Errorf("signed by the registry of roster version %d, expected %d", signed.RegistryVersion, latest))
+	}
+	// Rounds never decrease along the log, so one from the future would end the changes of every auction.
+	if signed.Round > triggered {
+		return signed.wrapError(fmt.Errorf("round %d is above the latest trigger, %d", signed.Round, triggered))
+	}
+	if err := signed.VerifySigned(chain); err != nil {
+		return err
+	}
+	return v.state.Check(chain, &signed.Record)
+}
