@@ -3,7 +3,9 @@ package replication
 import (
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -11,8 +13,18 @@ import (
 
 // A user of a Group needs no other import: these are the parts of the subpackages that its API mentions.
 type (
-	Member     = membership.Member
-	Generation = membership.Generation
+	Member        = membership.Member
+	RemovedMember = membership.RemovedMember
+	Generation    = membership.Generation
+
+	Status       = core.Status
+	CommitPath   = core.CommitPath
+	MemberReport = core.MemberReport
+
+	Checkpoint       = recovery.Checkpoint
+	TermStart        = recovery.TermStart
+	ReplicaID        = recovery.ReplicaID
+	ReplicaSetStatus = recovery.ReplicaSetStatus
 
 	StateMachine    = store.StateMachine
 	FormatActivator = store.FormatActivator
@@ -28,6 +40,9 @@ type (
 
 // CurrentFormat is membership.CurrentFormat.
 const CurrentFormat = membership.CurrentFormat
+
+// MaxTermStartCount is recovery.MaxTermStartCount.
+const MaxTermStartCount = recovery.MaxTermStartCount
 
 // Errors of the subpackages that a Group returns.
 var (

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 )
@@ -16,33 +17,33 @@ type appender struct {
 	store         *store.Store
 	raftLog       *raftlog.Log
 	appendSeconds prometheus.Observer
-	batches       <-chan *appendBatch
+	batches       <-chan *core.AppendBatch
 	// finishBatch runs on the loop once the batch is durable.
-	finishBatch func(*appendBatch)
+	finishBatch func(*core.AppendBatch)
 }
 
 func (a *appender) run() error {
 	for {
-		var batch *appendBatch
+		var batch *core.AppendBatch
 		select {
 		case batch = <-a.batches:
 		case <-a.ctx.Done():
 			return nil
 		}
-		if err := a.store.MarkDirectory(batch.format); err != nil {
+		if err := a.store.MarkDirectory(batch.Format); err != nil {
 			return err
 		}
-		if batch.snapshot != nil {
+		if batch.Snapshot != nil {
 			// This one record switches the log and the state database together.
-			metadata, applied := batch.metadata, batch.snapshot.Applied
+			metadata, applied := batch.Metadata, batch.Snapshot.Applied
 			metadata.Commit = applied.GetIndex()
 			if err := a.raftLog.Reset(metadata, raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}); err != nil {
 				return err
 			}
 		}
-		if batch.mustWrite {
+		if batch.MustWrite {
 			start := time.Now()
-			if err := a.raftLog.Append(batch.metadata, batch.entries); err != nil {
+			if err := a.raftLog.Append(batch.Metadata, batch.Entries); err != nil {
 				return err
 			}
 			a.appendSeconds.Observe(time.Since(start).Seconds())

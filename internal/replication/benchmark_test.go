@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport/transporttest"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -88,8 +89,8 @@ func startRealGroups(t testing.TB, machine StateMachine, voterCount, spareCount 
 }
 
 func TestCommitOnRealMeshAndDisk(t *testing.T) {
-	groups := startRealGroups(t, bidMachine{maxMessageBytes}, 5, 0)
-	command := make([]byte, maxMessageBytes)
+	groups := startRealGroups(t, bidMachine{core.MaxMessageBytes}, 5, 0)
+	command := make([]byte, core.MaxMessageBytes)
 	// On a loaded machine, real time can bring an election.
 	if !pollCondition(time.Minute, func() bool {
 		_, err := groups[1].Propose(t.Context(), command)

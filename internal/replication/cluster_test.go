@@ -131,7 +131,7 @@ func (c *cluster) getStatus(index int) Status {
 	return Status{Waiting: "down"}
 }
 
-func (c *cluster) getRaftID(index int) uint64 { return c.getGroup(index).getReplica().id }
+func (c *cluster) getRaftID(index int) uint64 { return c.getGroup(index).getReplica().view.RaftID }
 
 func (c *cluster) start(indexes ...int) {
 	c.t.Helper()

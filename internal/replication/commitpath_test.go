@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 )
 
 func TestCommitPathShowsDistanceAndLag(t *testing.T) {
@@ -16,7 +17,7 @@ func TestCommitPathShowsDistanceAndLag(t *testing.T) {
 		c.start(0, 1, 2)
 		leader := c.waitHealthy()
 		slow, fast := c.listOthers(leader)[0], c.listOthers(leader)[1]
-		c.delayLogSyncs(slow, 3*maxLag)
+		c.delayLogSyncs(slow, 3*core.MaxLag)
 		c.propose(leader, 1)
 		c.WaitUntil("a lag", func() bool { return c.getGroup(slow).GetCommitPath().IsLagging })
 		expected := CommitPath{LeaderRoundTrip: roundTrip, MajorityRoundTrip: roundTrip, AwaitedPeer: getTestIdentity(leader)}
@@ -30,18 +31,10 @@ func TestCommitPathShowsDistanceAndLag(t *testing.T) {
 func TestControlCommandPassesAFullQueue(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		group := c.getGroup(c.waitHealthy())
-		group.proposalBytes.Add(maxProposalBytes)
+		group.router.proposalBytes.Add(maxProposalBytes)
 		_, err := group.Propose(c.t.Context(), make([]byte, transport.MaxControlCommandSize+1))
 		require.ErrorIs(c.t, err, ErrOverloaded)
 		_, err = group.Propose(c.t.Context(), make([]byte, transport.MaxControlCommandSize))
 		require.NoError(c.t, err)
 	})
-}
-
-func TestReturningReplicaLagsAtOnceAndAnElectionIsNoLag(t *testing.T) {
-	var detector lagDetector
-	require.True(t, detector.checkLag(100, 10))
-	require.False(t, detector.checkLag(110, 100))
-	require.False(t, detector.checkLag(0, 100))
-	require.False(t, detector.checkLag(120, 100))
 }

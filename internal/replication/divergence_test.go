@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 )
@@ -25,7 +26,7 @@ var restoredNodes = []int{0, 1, 2, 3}
 // raiseTerm returns once a leader among nodes has at least term.
 func (c *cluster) raiseTerm(term uint64, nodes ...int) {
 	leader := c.getGroup(c.waitLeader(nodes...))
-	require.NoError(c.t, leader.callReplica(c.t.Context(), func(r *replica) error { r.advanceTerm(term - 1); return nil }))
+	require.NoError(c.t, leader.callReplica(c.t.Context(), func(r *replica) error { r.core.AdvanceTerm(term - 1); return nil }))
 	c.WaitUntil("a leader of the term", func() bool {
 		index := c.findLeader(nodes...)
 		return index >= 0 && c.getStatus(index).Term >= term
@@ -94,7 +95,7 @@ func (c *cluster) checkReturnOfAbsentNode() {
 	}
 	c.start(absentNode)
 	c.WaitUntil("the end of the replay", func() bool {
-		return c.getStatus(absentNode).Term > 0 && c.getStatus(absentNode).Waiting != waitingForReplay
+		return c.getStatus(absentNode).Term > 0 && c.getStatus(absentNode).Waiting != core.WaitingForReplay
 	})
 	c.network.heal()
 	c.checkConverged()

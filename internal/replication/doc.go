@@ -1,22 +1,20 @@
-// Package replication replicates a state machine with Raft, for the registry
-// and the gateways. It adds what Raft leaves out: empty, damaged and rolled-back
-// disks, bootstrap, membership, failure detection and incremental snapshots.
+// Package replication replicates a state machine with Raft, for the registry and the gateways. It adds what Raft leaves
+// out: empty, damaged and rolled-back disks, bootstrap, membership, failure detection and incremental snapshots.
+// docs/design/replication.md has the fault model and the terms.
+//
+// This package has the API, the goroutines and the clock. The rules and the files belong to its subpackages:
+//
+//	core        one replica as a state machine: events in, effects out
+//	recovery    when a restarted replica may take part, and when it must give up its Raft ID or its files
+//	membership  who belongs to the group, and how that changes
+//	store       the Raft log and the state database
+//	transfer    snapshots and repairs
+//
+// A Group outlives its replicas. A replica is one incarnation of the Raft node. Whatever must change the files under
+// it, such as a bootstrap, a new Raft ID or a repair, ends it and starts the next, and so takes the path of a crash.
 //
 // Invariants:
-//   - A command is acknowledged only after a majority has synced it.
-//   - A restarted replica takes part in Raft only after its peers have shown that
-//     nothing it may have forgotten can matter (recovery.go).
-//   - Raft IDs are random. A replica that is known to have lost data never uses
-//     its Raft ID again.
-//   - The state database has no write-ahead log. The Raft log is compacted only
-//     up to what that database has flushed.
-//   - A snapshot is received into a second database, which Raft and readers see
-//     only once it equals a leader's state at one index (package transfer).
-//   - A replica repairs damage and keeps its Raft ID. It gives up files that it can
-//     partly read only while a majority runs without it (package transfer).
-//
-// A Group outlives its replicas. A replica is one incarnation of the Raft node;
-// a bootstrap, a new Raft ID or damage ends it and starts the next. One goroutine
-// (replica.go) owns the Raft node and does no write; the appender, the applier and the maintainer
-// do, and cannot reach its fields. The files belong to the Group's store, which its repairer keeps intact.
+//   - A command is acknowledged only after a majority has synced it and the leader has applied it.
+//   - The replica's loop writes no file, so a slow disk delays no heartbeat. The appender, the applier and the maintainer do.
+//   - GetCommitted covers an entry before View or Propose shows its effect, so that a caller can have the witness confirm what it has seen.
 package replication

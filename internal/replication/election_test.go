@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 )
 
@@ -142,7 +143,7 @@ func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
 		}()
 		start := time.Now()
 		c.propose(c.waitLeader(c.listOthers(leader)...), 1)
-		if elapsed := time.Since(start); elapsed > diskStallTimeout+time.Second {
+		if elapsed := time.Since(start); elapsed > core.DiskStallTimeout+time.Second {
 			c.t.Errorf("failover took %v", elapsed)
 		}
 		c.nodes[leader].disk.SetHook(nil)

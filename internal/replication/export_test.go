@@ -58,13 +58,12 @@ func (c Cluster) HoldMessages(isHeld func(from, to int, kind transport.Kind, pay
 
 // ListVoters returns the nodes that are voters in the applied membership, and that membership's version.
 func (g *Group) ListVoters() (indexes []int, version uint64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for _, identity := range membership.ListVoterIdentities(g.memberships[0], 0) {
+	current := g.access.GetAccess().Current
+	for _, identity := range membership.ListVoterIdentities(current, 0) {
 		indexes = append(indexes, int(identity[0]))
 	}
 	slices.Sort(indexes)
-	return indexes, g.memberships[0].GetVersion()
+	return indexes, current.GetVersion()
 }
 
 // ReadAppliedIndex returns the index of a state, or 0 if it is unreadable.

@@ -73,7 +73,7 @@ func (c *cluster) forgetUnconfirmedCommands(recorder *fenceRecorder) (forgotten 
 	for range 5 {
 		leader := c.getGroup(c.waitLeader(0, 1, 2))
 		term := leader.GetStatus().Term
-		require.NoError(c.t, leader.callReplica(c.t.Context(), func(r *replica) error { r.advanceTerm(term + 1); return nil }))
+		require.NoError(c.t, leader.callReplica(c.t.Context(), func(r *replica) error { r.core.AdvanceTerm(term + 1); return nil }))
 		c.WaitUntil("the end of the term", func() bool { return leader.GetStatus().Term > term })
 	}
 	c.propose(c.waitLeader(0, 1, 2), 10)

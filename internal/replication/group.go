@@ -6,21 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -69,30 +65,6 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Status is a replica's view of itself and of the group.
-type Status struct {
-	// IsLeader is true once this node leads and has applied all earlier terms.
-	IsLeader bool
-	// Leader is zero while no leader is known.
-	Leader network.Identity
-	Term   uint64
-	// CaughtUp is true once the state includes everything that was committed
-	// when the replica started. Damage resets it; a later lag does not.
-	CaughtUp bool
-	// IsFenced is true while the replica is not known to be of the current generation; see generation.go.
-	IsFenced bool
-	// Voting is true of a voter that has shown its log to be current.
-	Voting bool
-	// IsLowOnSpace is true while the group depends on a voter whose disk is nearly
-	// full. The caller should then propose only small or space-freeing commands.
-	IsLowOnSpace bool
-	AppliedIndex uint64
-	// ActiveFormat is the format of the applied state, or 0 while the replica is not running.
-	ActiveFormat uint32
-	// Waiting says why the replica is not caught up. It is empty otherwise.
-	Waiting string
-}
-
 // Group is one node's replica of a Raft group. It is safe for concurrent use.
 type Group struct {
 	config  Config
@@ -107,53 +79,19 @@ type Group struct {
 	// isOpenPending is set if Run has to open the files.
 	isOpenPending bool
 
-	assembler lockedAssembler
-	inbox     chan envelope
-	proposals chan *request
-	reads     chan *request
-	// stopped is closed when Run returns.
-	stopped       chan struct{}
-	proposalBytes atomic.Int64
-	requestCount  atomic.Int64
-	// recentProposalBytes counts what this node has proposed since the last tick.
-	recentProposalBytes atomic.Uint64
-	// slowCommitAt is when a proposal of this node last took longer than slowCommitLatency.
-	slowCommitAt atomic.Pointer[time.Time]
-
 	// mayFound is nil or the guard of SetFoundingGuard.
-	mayFound          func(raftID uint64) bool
-	witnessed         sharedWitnessState
-	termStarts        termStarts
-	oldVersionWarning rate.Sometimes
-
-	// listRemovedMembers is nil or the function of SetRemovedMemberSource.
+	mayFound           func(raftID uint64) bool
 	listRemovedMembers func() []RemovedMember
 
-	mutex   sync.Mutex
-	replica *replica
-	status  Status
-	route   route
-	desired []Member
-	// RosterVersion is the version of desired.
-	rosterVersion uint64
-	memberships   knownMemberships
-	// isSeekingData is true while the replica is empty and sees no leader.
-	isSeekingData bool
-	// witnessedVoters is the result of listVotersAheadOfLog.
-	witnessedVoters []network.Identity
-	// surveyedMembers is the result of listRemovedMembersAheadOfLog.
-	surveyedMembers []network.Identity
-	// maySurveyedMembersRead is true while surveyedMembers is not empty, and isUnwitnessed or isMajorityBehindWitness holds.
-	maySurveyedMembersRead bool
-	// recoverySources holds the removed members while the replica has no leader.
-	recoverySources []network.Identity
-	// excluded holds the removed members that the operator has declared lost.
-	excluded      map[network.Identity]bool
-	memberReports []MemberReport
-	commitPath    CommitPath
-	subscribers   wakeup.Subscribers
-	// changed is closed and replaced on every change of status.
-	changed chan struct{}
+	access    *membership.AccessList
+	inbox     *inbox
+	router    *router
+	publisher *statusPublisher
+	witness   witnessState
+	// replica is nil while none runs.
+	replica atomic.Pointer[replica]
+	// stopped is closed when Run returns.
+	stopped chan struct{}
 }
 
 // Open opens or creates the replica's files, loads the state machine and
@@ -166,18 +104,19 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 	}
 	config.History = cmp.Or[History](config.History, store.NoHistory{})
 	g := &Group{
-		config:    config,
-		limits:    limits,
-		log:       config.Log.With("group", config.Name),
-		inbox:     make(chan envelope, maxInboxMessages),
-		proposals: make(chan *request, maxRequestCount),
-		reads:     make(chan *request, maxRequestCount),
-		stopped:   make(chan struct{}),
-		desired:   slices.Clone(config.InitialMembers),
-		excluded:  map[network.Identity]bool{},
-		changed:   make(chan struct{}),
+		config: config, limits: limits, log: config.Log.With("group", config.Name), listRemovedMembers: func() []RemovedMember { return nil },
+		access: &membership.AccessList{}, publisher: newStatusPublisher(), stopped: make(chan struct{}),
 	}
+	g.SetMembers(0, config.InitialMembers)
+	g.inbox = &inbox{self: config.Self, mesh: config.Mesh, access: g.access, envelopes: make(chan core.Envelope, maxInboxMessages)}
+	g.router = &router{
+		self: config.Self, mesh: config.Mesh, access: g.access, publisher: g.publisher, inbox: g.inbox, committed: &g.witness.committed,
+		minRelayedSize: limits.minRelayedSize, isReplicaRunning: func() bool { return g.getReplica() != nil }, stopped: g.stopped,
+		proposals: make(chan *core.Request, maxRequestCount), reads: make(chan *core.Request, maxRequestCount),
+	}
+	// The gauges read the router from their registration on.
 	g.metrics = newMetrics(g)
+	g.inbox.metrics = g.metrics
 	g.store = store.New(store.Config{
 		Directory: config.Directory, Machine: config.Machine, History: config.History, SegmentSize: limits.segmentSize,
 		Log: g.log, Repairs: g.metrics.repairs, Rejoins: g.metrics.rejoins,
@@ -186,7 +125,6 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 		Store: g.store, Machine: config.Machine, Group: repairerGroup{g}, Mesh: config.Mesh, Self: config.Self,
 		ChunkSize: limits.snapshotChunkSize, MaxFormat: config.MaxFormat, Log: g.log, ScrubbedBytes: g.metrics.scrubbedBytes,
 	})
-	g.oldVersionWarning.Interval = time.Minute
 	if err := g.store.Open(); store.IsDamage(err) {
 		g.openDamage = err
 	} else if err != nil && config.RetriesOpen {
@@ -198,13 +136,11 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 	if g.openDamage == nil {
 		g.publishStarting()
 	}
-	config.Mesh.Handle(transport.KindRaftMessage, g.handleRaftMessage)
-	config.Mesh.Handle(transport.KindReplicaStatus, g.handleStatus)
-	g.registerRequestHandler(transport.KindPropose, g.proposals)
-	g.registerRequestHandler(transport.KindProposeRelayed, g.proposals)
-	g.registerRequestHandler(transport.KindReadIndex, g.reads)
+	g.inbox.registerHandlers()
+	for _, kind := range []transport.Kind{transport.KindPropose, transport.KindProposeRelayed, transport.KindReadIndex} {
+		config.Mesh.HandleCall(kind, g.router.newRequestHandler(kind))
+	}
 	config.Mesh.HandleCall(transport.KindSnapshotChunk, g.handleSnapshotChunk)
-	g.registerRelayHandlers()
 	g.registerRepairHandlers()
 	return g, nil
 }
@@ -260,78 +196,38 @@ func (g *Group) ComputeStateHash() (index uint64, hash network.Hash, err error) 
 	return index, hash, err
 }
 
-// GetStatus returns the current status.
-func (g *Group) GetStatus() Status {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.status
+func (g *Group) getReplica() *replica { return g.replica.Load() }
+
+// callReplica runs call on the replica's loop and returns its result.
+func (g *Group) callReplica(ctx context.Context, call func(*replica) error) error {
+	callErr, err := queryReplica(ctx, g, call)
+	return cmp.Or(err, callErr)
 }
 
-// IsLeader returns Status.IsLeader. A paused or isolated leader may not know yet
-// that it is deposed.
-func (g *Group) IsLeader() bool { return g.GetStatus().IsLeader }
-
-// Subscribe returns a channel of capacity 1 that is signalled when a field of
-// Status other than AppliedIndex changes. A subscription lasts as long as g.
-func (g *Group) Subscribe() <-chan struct{} { return g.subscribers.Subscribe() }
-
-// SetMembers sets the desired membership, which is InitialMembers until then.
-// Every node calls it with its newest roster, first before Run. The leader
-// converges to its own value, one safe change at a time, unless the group has
-// already followed a higher RosterVersion.
-func (g *Group) SetMembers(rosterVersion uint64, members []Member) {
-	if err := membership.CheckMembers(members); err != nil {
-		g.log.Error("ignoring desired membership", "error", err)
-		return
+// queryReplica is callReplica for any type of result.
+func queryReplica[Result any](ctx context.Context, g *Group, query func(*replica) Result) (zero Result, err error) {
+	r := g.getReplica()
+	if r == nil {
+		return zero, ErrUnavailable
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.rosterVersion, g.desired = rosterVersion, slices.Clone(members)
-	for _, member := range members {
-		delete(g.excluded, member.Identity)
+	result := make(chan Result, 1)
+	if err := r.runInLoop(ctx, func() { result <- query(r) }); err != nil {
+		return zero, err
 	}
+	return <-result, nil
 }
 
-// DeclareLost states that an unreachable member's data is gone. Restarted
-// replicas stop waiting for its log and the leader removes it. The node joins
-// again if it returns. The declaration lasts until then, or until this node stops.
-// A member that is no longer desired may be running: this replica then refuses its messages.
-func (g *Group) DeclareLost(ctx context.Context, identity network.Identity) error {
-	return g.callReplica(ctx, func(r *replica) error {
-		r.excludeRemovedMember(identity)
-		return r.declareLost(identity)
-	})
-}
-
-func (g *Group) getReplica() *replica {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.replica
-}
-
-func (g *Group) getDesiredMembers() (members []Member, rosterVersion uint64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.desired, g.rosterVersion
+func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
+	if !g.access.MayParticipate(from) {
+		return nil, g.newNonMemberError(from)
+	}
+	r := g.getReplica()
+	if r == nil {
+		return nil, ErrUnavailable
+	}
+	return r.receiver.ReceiveChunk(ctx, from, request)
 }
 
 func (g *Group) publishStarting() {
-	g.publishStatus(Status{AppliedIndex: g.store.ReadApplied().GetIndex(), Waiting: "starting"}, route{})
-}
-
-func (g *Group) publishStatus(status Status, route route) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	previous := g.status
-	g.route = route
-	if status == previous {
-		return
-	}
-	g.status = status
-	close(g.changed)
-	g.changed = make(chan struct{})
-	if previous.AppliedIndex = status.AppliedIndex; status == previous {
-		return
-	}
-	g.subscribers.Notify()
+	g.publisher.publishStatus(Status{AppliedIndex: g.store.ReadApplied().GetIndex(), Waiting: "starting"}, route{})
 }

@@ -85,7 +85,7 @@ func TestProposalQueueIsBounded(t *testing.T) {
 		if _, _, err := c.tryPropose(leader); !errors.Is(err, ErrNoLeader) {
 			c.t.Errorf("isolated node: got %v, expected ErrNoLeader", err)
 		}
-		if count := c.getGroup(leader).requestCount.Load(); count != 0 {
+		if count := c.getGroup(leader).router.requestCount.Load(); count != 0 {
 			c.t.Errorf("%d requests are still counted", count)
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
-	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 )
 
 // MaxCommandSize bounds a command and its result.
@@ -19,36 +18,16 @@ const (
 	reservedControlCount = 1024
 
 	maxInboxMessages = 4096
-	maxQueuedAppends = 4096
-	maxMessageBytes  = 1 << 20
-	maxApplyBytes    = 4 << 20
-	// In flight to each follower: 200 MB/s at a round trip of 80 ms.
-	maxInflightBytes    = 16 << 20
-	maxInflightMessages = 4096
 )
 
 // Timing.
 const (
-	// The leader sends a heartbeat on every tick.
 	tickInterval = election.TickInterval
-	// Changes are sent at once, and a replica that is not caught up sends its status
-	// on every tick.
-	statusInterval = 250 * time.Millisecond
-	retryInterval  = 20 * time.Millisecond
-	peerTimeout    = peertable.Timeout
-	// A leader that has not heard from a majority for this long steps down.
-	checkQuorumTimeout = time.Second
-	// A leader whose append has been in progress for this long steps down.
-	diskStallTimeout = 3 * time.Second
-	// Requests fail after this long without a leader.
-	noLeaderTimeout = 2 * time.Second
-	transferTimeout = time.Second
-
+	// retryInterval separates two attempts of a request that has had no effect.
+	retryInterval       = 20 * time.Millisecond
 	maintenanceInterval = 250 * time.Millisecond
 	// Bounds the replay after a crash.
 	flushInterval = 10 * time.Second
-	// A transfer is cancelled when its receiver has sent no status for this long.
-	snapshotPeerTimeout = 10 * time.Second
 )
 
 // limits are the bounds that tests reduce.

@@ -4,12 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
 const (
@@ -23,10 +28,14 @@ const (
 // maintainer is the worker that flushes the state, compacts the log and deletes obsolete files.
 type maintainer struct {
 	*lifecycle
-	group    *Group
-	log      *slog.Logger
-	raftLog  *raftlog.Log
-	receiver *transfer.Receiver
+	directory *datadir.Directory
+	store     *store.Store
+	getStatus func() Status
+	limits    *limits
+	logBytes  prometheus.Gauge
+	log       *slog.Logger
+	raftLog   *raftlog.Log
+	receiver  *transfer.Receiver
 
 	appliedIndex, retainedIndex atomic.Uint64
 	// isLowOnSpace is written by runSpaceMonitor.
@@ -40,7 +49,6 @@ func (m *maintainer) setIndexes(appliedIndex, retainedIndex uint64) {
 }
 
 func (m *maintainer) run() error {
-	g := m.group
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	flushedAt, flushedIndex := time.Now(), uint64(0)
@@ -51,12 +59,12 @@ func (m *maintainer) run() error {
 			return nil
 		}
 		// Read these before the flush, which then covers them.
-		appliedIndex, compactionIndex, status := m.appliedIndex.Load(), m.findCompactionIndex(), g.GetStatus()
+		appliedIndex, compactionIndex, status := m.appliedIndex.Load(), m.findCompactionIndex(), m.getStatus()
 		// A leader contacts the new Raft ID only after a majority has committed it, and
 		// that majority holds everything. The replacement may need the old files' space.
-		mayRemoveDamaged := g.store.HasQuarantine() && (status.CaughtUp || m.isLowOnSpace.Load() && status.Leader != Status{}.Leader)
+		mayRemoveDamaged := m.store.HasQuarantine() && (status.CaughtUp || m.isLowOnSpace.Load() && status.Leader != Status{}.Leader)
 		if compactionIndex > flushedIndex || mayRemoveDamaged || appliedIndex > flushedIndex && time.Since(flushedAt) >= flushInterval {
-			if err := g.store.UseState((*store.State).Flush); err != nil && !errors.Is(err, store.ErrReplaced) {
+			if err := m.store.UseState((*store.State).Flush); err != nil && !errors.Is(err, store.ErrReplaced) {
 				return err
 			}
 			flushedAt, flushedIndex = time.Now(), max(appliedIndex, compactionIndex)
@@ -66,43 +74,59 @@ func (m *maintainer) run() error {
 			return err
 		}
 		if mayRemoveDamaged {
-			if err := g.store.RemoveQuarantine(); err != nil {
+			if err := m.store.RemoveQuarantine(); err != nil {
 				return fmt.Errorf("remove damaged files: %w", err)
 			}
 			m.log.Info("removed the damaged files", "is_caught_up", status.CaughtUp)
 		}
 		if appliedIndex > 0 {
-			if err := g.store.ReleaseSupersededFiles(); err != nil {
+			if err := m.store.ReleaseSupersededFiles(); err != nil {
 				return err
 			}
 		}
 		if err := m.receiver.MaintainStaging(status.AppliedIndex, status.CaughtUp); err != nil {
 			return err
 		}
-		g.metrics.logBytes.Set(float64(m.raftLog.GetSize()))
+		m.logBytes.Set(float64(m.raftLog.GetSize()))
 	}
 }
 
 // findCompactionIndex returns the index through which to drop the log, or 0.
 // The log may exceed its limits by a quarter, so that flushes are infrequent.
 func (m *maintainer) findCompactionIndex() uint64 {
-	bytes, entries := m.group.limits.retainedBytes, m.group.limits.retainedEntries
+	bytes, entries := m.limits.retainedBytes, m.limits.retainedEntries
 	base, _ := m.raftLog.GetBounds()
 	if m.raftLog.FindCompactionIndex(bytes+bytes/4, entries+entries/4) <= base.Index {
 		return 0
 	}
 	index, retainedIndex := m.raftLog.FindCompactionIndex(bytes, entries), m.retainedIndex.Load()
-	if m.group.store.IsStateDamaged() {
+	if m.store.IsStateDamaged() {
 		retainedIndex = 0 // The log must continue the state that the repair fetches.
 	}
 	// A longer log would use up the reserve, so followers get a snapshot instead.
 	if retainedIndex < index && !m.isLowOnSpace.Load() {
 		factor := int64(minCatchUpFactor)
-		_ = m.group.store.UseState(func(state *store.State) error { // The state outlives the workers.
+		_ = m.store.UseState(func(state *store.State) error { // The state outlives the workers.
 			factor = max(factor, state.GetMetrics().Total().TablesSize/bytes)
 			return nil
 		})
 		index = max(retainedIndex, m.raftLog.FindCompactionIndex(bytes*factor, min(entries*int(factor), maxCatchUpEntries)))
 	}
 	return min(index, m.appliedIndex.Load())
+}
+
+// All replicas hold the same data, so their disks fill at the same time, and a group needs
+// space for the commands that free space. It therefore reports a shortage while headroom is left.
+
+// runSpaceMonitor is a worker of its own, because every other one may be waiting for space.
+func (m *maintainer) runSpaceMonitor() error {
+	directory := m.directory
+	for wakeup.Sleep(m.ctx, maintenanceInterval) {
+		usages := append(directory.MeasureVolumes(), directory.MeasureUsage(store.RootName))
+		isLow := directory.IsFull() || slices.ContainsFunc(usages, datadir.Usage.IsNearlyFull)
+		if wasLow := m.isLowOnSpace.Swap(isLow); isLow && !wasLow {
+			m.log.Error("the disk is nearly out of bytes or inodes", "path", directory.Path)
+		}
+	}
+	return nil
 }

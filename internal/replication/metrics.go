@@ -47,8 +47,8 @@ func newMetrics(g *Group) *metrics {
 	addFlag("low_on_space", "1 if the group depends on a voter whose disk is nearly full.", func(s Status) bool { return s.IsLowOnSpace })
 	addGauge("term", "Raft term.", func() float64 { return float64(g.GetStatus().Term) })
 	addGauge("applied_index", "Index of the last applied entry.", func() float64 { return float64(g.GetStatus().AppliedIndex) })
-	addGauge("pending_requests", "Proposals and reads that the leader has not answered.", func() float64 { return float64(g.requestCount.Load()) })
-	addGauge("pending_bytes", "Bytes of the proposals that the leader has not answered.", func() float64 { return float64(g.proposalBytes.Load()) })
+	addGauge("pending_requests", "Proposals and reads that the leader has not answered.", func() float64 { return float64(g.router.requestCount.Load()) })
+	addGauge("pending_bytes", "Bytes of the proposals that the leader has not answered.", func() float64 { return float64(g.router.proposalBytes.Load()) })
 	m := &metrics{
 		proposalSeconds: newHistogram("proposal_seconds", "Latency of successful proposals made at this node."),
 		appendSeconds:   newHistogram("append_seconds", "Latency of one write and fsync of the Raft log."),

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 )
 
 func TestOnlyConcurrentProposalsArePaced(t *testing.T) {
@@ -28,12 +29,12 @@ func TestOnlyConcurrentProposalsArePaced(t *testing.T) {
 		var proposals sync.WaitGroup
 		for range proposalCount {
 			proposals.Go(func() { c.propose(leader, 1) })
-			<-time.After(appendInterval / 10)
+			<-time.After(core.AppendInterval / 10)
 		}
 		proposals.Wait()
 		require.Less(c.t, messageCount.Load(), int64(proposalCount), "unpaced, a proposal takes eight messages")
 
-		<-time.After(appendInterval + 2*c.network.delay)
+		<-time.After(core.AppendInterval + 2*c.network.delay)
 		for _, follower := range c.listOthers(leader) {
 			require.Equal(c.t, c.getStatus(leader).AppliedIndex, c.getStatus(follower).AppliedIndex)
 		}

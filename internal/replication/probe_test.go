@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 )
 
 // A resumed replica answers all the heartbeats of its pause at once.
@@ -18,7 +19,7 @@ func TestResumedReplicaGetsItsBacklogOnce(t *testing.T) {
 		paused := c.waitHealthy()
 		c.network.isolate(holdMessage, paused)
 		leader := c.waitLeader(c.listOthers(paused)...)
-		_, err := c.getGroup(leader).Propose(c.t.Context(), make([]byte, largeAppendSize))
+		_, err := c.getGroup(leader).Propose(c.t.Context(), make([]byte, core.LargeAppendSize))
 		require.NoError(c.t, err)
 		<-time.After(2 * time.Second)
 
@@ -26,7 +27,7 @@ func TestResumedReplicaGetsItsBacklogOnce(t *testing.T) {
 		c.delayLogSyncs(paused, time.Millisecond)
 		var copyCount atomic.Int64
 		c.network.setFilter(func(_, _ int, _ transport.Kind, payload []byte) verdict {
-			if len(payload) >= largeAppendSize {
+			if len(payload) >= core.LargeAppendSize {
 				copyCount.Add(1)
 			}
 			return deliverMessage

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 )
 
@@ -170,7 +171,7 @@ func TestVoterWithAHungDiskDoesNotKeepRestartedOnesFromElecting(t *testing.T) {
 				for _, index := range others {
 					c.restore(index, backups[index])
 				}
-				<-time.After(diskStallTimeout)
+				<-time.After(core.DiskStallTimeout)
 				c.start(others...)
 				require.True(c.t, pollCondition(time.Second, func() bool { return c.findLeader(others...) >= 0 }), c.describe())
 				c.propose(c.findLeader(others...), 1)

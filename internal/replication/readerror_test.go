@@ -198,7 +198,7 @@ func TestOperatorDiscardsAnUnreadableEndAndTheFilesStay(t *testing.T) {
 		c.WaitUntil("the survivor's replica", func() bool { return !c.surveyReplicas(1).IsPending })
 		require.Equal(c.t, getTestIdentity(0), c.surveyReplicas(1).Newest)
 
-		require.NoError(c.t, c.getGroup(0).Rebuild(c.t.Context(), NewGeneration(0), nil, func(Survey) error { return nil }))
+		require.NoError(c.t, c.getGroup(0).Rebuild(c.t.Context(), NewGeneration(0), nil, func(ReplicaSetStatus) error { return nil }))
 		c.waitHealthy()
 		c.WaitUntil("the removal of the damaged files", func() bool { return !c.hasDamagedFiles(0) })
 		kept := slices.DeleteFunc(listFiles(c.t, c.nodes[0].disk, "/data/replication"), func(path string) bool {

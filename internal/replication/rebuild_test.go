@@ -11,25 +11,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const rebuildCommand = "rebuilt"
 
-func (c *cluster) surveyReplicas(index int) Survey {
-	<-time.After(peerTimeout)
-	survey, err := c.getGroup(index).SurveyReplicas(c.t.Context())
+func (c *cluster) surveyReplicas(index int) ReplicaSetStatus {
+	<-time.After(peertable.Timeout)
+	survey, err := c.getGroup(index).GetReplicaSetStatus(c.t.Context())
 	if errors.Is(err, ErrUnavailable) { // The replica is restarting at this instant.
-		<-time.After(peerTimeout / 3)
-		survey, err = c.getGroup(index).SurveyReplicas(c.t.Context())
+		<-time.After(peertable.Timeout / 3)
+		survey, err = c.getGroup(index).GetReplicaSetStatus(c.t.Context())
 	}
 	require.NoError(c.t, err)
 	return survey
 }
 
 func (c *cluster) rebuildFrom(index int) {
-	require.NoError(c.t, c.getGroup(index).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte(rebuildCommand)}, func(Survey) error { return nil }))
+	require.NoError(c.t, c.getGroup(index).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte(rebuildCommand)}, func(ReplicaSetStatus) error { return nil }))
 }
 
 func (c *cluster) wipeAndStart(indexes ...int) {
@@ -58,7 +59,7 @@ func TestRebuildKeepsEveryCommandOfTheSurvivor(t *testing.T) {
 		require.ElementsMatch(c.t, []network.Identity{getTestIdentity(leader), getTestIdentity(other)}, survey.Wiped)
 
 		refusal := errors.New("refused")
-		require.ErrorIs(c.t, c.getGroup(survivor).Rebuild(c.t.Context(), NewGeneration(0), nil, func(Survey) error { return refusal }), refusal)
+		require.ErrorIs(c.t, c.getGroup(survivor).Rebuild(c.t.Context(), NewGeneration(0), nil, func(ReplicaSetStatus) error { return refusal }), refusal)
 		c.rebuildFrom(survivor)
 		require.Equal(c.t, rebuildCommand, c.checkConverged()[100])
 	})
@@ -135,7 +136,7 @@ func TestReplicaThatReturnsAfterRebuildKeepsItsFilesAndJoins(t *testing.T) {
 		c.WaitUntil("the rebuilt group's leader", func() bool { return c.getStatus(0).Leader == getTestIdentity(3) })
 
 		c.network.heal()
-		<-time.After(peerTimeout)
+		<-time.After(peertable.Timeout)
 		list := c.checkConverged()
 		require.Contains(c.t, list, rebuildCommand)
 		require.NotContains(c.t, list, lost)

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
@@ -92,7 +93,7 @@ func TestStaleChunkIsIgnored(t *testing.T) {
 			return deliverMessage
 		})
 		c.start(c.receiver)
-		<-time.After(peerTimeout)
+		<-time.After(peertable.Timeout)
 		var delivered, cursors [][]byte
 		c.network.update(func() { delivered = requests })
 		for _, request := range delivered {

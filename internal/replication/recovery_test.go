@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 )
 
 // getMessageType returns MsgHup for anything but a Raft message.
@@ -94,7 +95,7 @@ func TestRolledBackReplicaDoesNotVoteForShorterLog(t *testing.T) {
 		for range 10 {
 			<-time.After(500 * time.Millisecond)
 			r := c.getGroup(remaining[1]).getReplica()
-			if err := r.runInLoop(c.t.Context(), func() { _ = r.node.Campaign() }); err != nil {
+			if err := r.runInLoop(c.t.Context(), func() { r.core.Campaign() }); err != nil {
 				c.t.Fatal(err)
 			}
 		}
@@ -126,7 +127,7 @@ func TestRolledBackReplicaSurvivesCommitBeyondItsLog(t *testing.T) {
 		c.start(faulty)
 		c.WaitUntil("the faulty node's admission", func() bool { return c.getStatus(faulty).Leader == getTestIdentity(leader) })
 		route(dropMessage, deliverMessage)
-		<-time.After(2 * statusInterval)
+		<-time.After(2 * core.StatusInterval)
 		c.network.heal()
 		c.checkConverged()
 		if c.getRaftID(faulty) == previousID {
@@ -379,9 +380,9 @@ func TestRemovedReplicaWithHigherTermRejoins(t *testing.T) {
 			return deliverMessage
 		})
 		c.start(faulty)
-		<-time.After(statusInterval)
+		<-time.After(core.StatusInterval)
 		r := c.getGroup(faulty).getReplica()
-		if err := r.runInLoop(c.t.Context(), func() { r.advanceTerm(100) }); err != nil {
+		if err := r.runInLoop(c.t.Context(), func() { r.core.AdvanceTerm(100) }); err != nil {
 			c.t.Fatal(err)
 		}
 		c.network.heal()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
@@ -50,7 +51,7 @@ func TestRolledBackReplicaWithADamagedStateBlocksNoRebuild(t *testing.T) {
 				if isDamaged {
 					c.removeStateTables(0)
 				}
-				<-time.After(2 * peerTimeout)
+				<-time.After(2 * peertable.Timeout)
 				c.start(0)
 				hasEndedWait := pollCondition(2*transfer.LossTimeout, isRebuildPossible)
 				require.True(c.t, hasEndedWait, c.describe())

@@ -18,7 +18,7 @@ func runClusterWithRemovedNode(t *testing.T, test func(c *cluster)) {
 	runStoppedCluster(t, 3, 1, func(c *cluster) {
 		c.beforeRun = func(_ int, group *Group) {
 			group.SetRemovedMemberSource(func() []RemovedMember {
-				if _, rosterVersion := group.getDesiredMembers(); rosterVersion <= 1 {
+				if group.access.GetRoster().Version <= 1 {
 					return nil
 				}
 				return []RemovedMember{{Identity: getTestIdentity(removedNode), LastRosterVersion: 1}}

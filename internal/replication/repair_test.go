@@ -227,7 +227,7 @@ func TestLostLogsCauseNoBootstrapAndKeepTheState(t *testing.T) {
 		c.start(2)
 		c.requireNever("a leader or a deletion", func() bool { return c.findLeader(0, 1, 2) >= 0 || !c.hasDamagedFiles(2) })
 		require.Equal(c.t, appliedIndex, c.getStatus(0).AppliedIndex)
-		require.NoError(c.t, c.getGroup(0).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte("rebuilt")}, func(Survey) error { return nil }))
+		require.NoError(c.t, c.getGroup(0).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte("rebuilt")}, func(ReplicaSetStatus) error { return nil }))
 		c.checkConverged()
 	})
 }
@@ -244,7 +244,7 @@ func TestOnlyCopyOfAnEntryIsDamaged(t *testing.T) {
 		c.WaitUntil("a new Raft ID", func() bool { return c.countRejoins(1) == 1 })
 		c.requireNever("a leader", func() bool { return c.findLeader(0, 1, 2) >= 0 })
 		maps.DeleteFunc(c.acknowledged, func(position uint64, _ string) bool { return position >= 6 })
-		require.NoError(c.t, c.getGroup(1).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte("rebuilt")}, func(Survey) error { return nil }))
+		require.NoError(c.t, c.getGroup(1).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte("rebuilt")}, func(ReplicaSetStatus) error { return nil }))
 		c.checkConverged()
 	})
 }

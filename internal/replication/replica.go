@@ -7,12 +7,12 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
-	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
@@ -25,83 +25,48 @@ import (
 
 var errShutdown = errors.New("shutdown")
 
-// replica is one incarnation of the Raft node. The loop goroutine owns every
-// field that is not marked otherwise.
-type replica struct {
-	// Constant.
-	group     *Group
-	log       *slog.Logger
-	raftLog   *raftlog.Log
-	id        uint64
-	startedAt time.Time
+// maxEnvelopeCount bounds one event, so that a full inbox cannot delay the ticks and the workers' results.
+const maxEnvelopeCount = 65
 
-	// Shared with the workers.
+// replica runs one core.Core: it turns timers, messages and the workers' results into events, and carries out
+// the effects. It makes no decision. Only its loop may use core, view and the fields after them.
+type replica struct {
 	*lifecycle
+	group      *Group
+	log        *slog.Logger
+	raftLog    *raftlog.Log
 	maintainer *maintainer
 	receiver   *transfer.Receiver
+	// The workers receive from these. Each holds at most the one job in progress.
+	appendBatches chan *core.AppendBatch
+	applyJobs     chan *core.ApplyJob
 
-	// offeredSnapshot is set while Raft considers a received snapshot.
-	offeredSnapshot *store.StagedSnapshot
-
-	node *raft.RawNode
-	// These mirror the Raft node as of its last output.
-	term, commitIndex, leaderID uint64
-	last                        raftlog.Position
-	membership                  *peerpb.ReplicationMembership
-
-	applied *peerpb.ReplicationAppliedState
-	// replayIndex is the stored commit index at the start. The replica stays
-	// silent until it has applied that much, so its membership is not older than
-	// its log allows.
-	replayIndex       uint64
-	route             route
-	isGroupLowOnSpace bool
-	witnessed         witnessState
-
-	storage   *storageQueue
-	election  *election.Machine
-	pending   pendingRequests
-	pacer     pacer
-	gate      appendGate
-	placement placement
-	compactor relay.Compactor
-	peers     *peertable.Table
-	probes    probeFilter
-	// transfers holds the snapshots that are being sent.
-	transfers map[network.Identity]*snapshotTransfer
-	lag       lagDetector
-	// shutdownAt is when a graceful shutdown began.
-	shutdownAt time.Time
-
-	statusSchedule
-	recoveryState
-	membershipState
-	waitingState
+	core  *core.Core
+	view  *recovery.View
+	route route
+	// appendIntervalEnd is nil unless the leader is collecting proposals.
+	appendIntervalEnd <-chan time.Time
+	cancelTransfers   map[network.Identity]context.CancelFunc
 }
 
 // runReplica runs one replica and returns why it ended.
 func (g *Group) runReplica(ctx context.Context) error {
-	r, err := g.newReplica()
+	r, err := newReplica(g)
 	if err != nil {
 		return err
 	}
-	g.mutex.Lock()
-	g.replica = r
-	g.mutex.Unlock()
+	g.replica.Store(r)
 	r.startWorkers()
 	r.stop(r.runLoop(ctx.Done()))
 
-	g.mutex.Lock()
-	g.replica = nil
-	g.mutex.Unlock()
-	g.publishStatus(Status{Term: r.term, AppliedIndex: r.applied.GetIndex(), Waiting: "replica is not running"}, route{})
+	g.replica.Store(nil)
+	g.publisher.publishStatus(Status{Term: r.view.Term, AppliedIndex: r.view.Applied.GetIndex(), Waiting: "replica is not running"}, route{})
 	r.route.close()
-	r.resetGate()
-	r.pending.abandonProposals()
-	r.pending.abandonReads()
+	answers, isTrusted := r.core.Close()
+	r.sendAnswers(answers)
 	r.workers.Wait()
 	r.receiver.Close()
-	g.store.SetTrusted(r.recovery.IsVerified())
+	g.store.SetTrusted(isTrusted)
 
 	err = context.Cause(r.ctx)
 	if failure := r.workerFailure.Load(); failure != nil {
@@ -116,305 +81,270 @@ func (g *Group) runReplica(ctx context.Context) error {
 	return err
 }
 
-func (g *Group) newReplica() (*replica, error) {
+func newReplica(g *Group) (*replica, error) {
+	raftLog := g.store.GetLog()
 	applied, err := g.store.GetState().ReadApplied()
 	if err != nil {
 		return nil, err
 	}
-	metadata := g.store.GetLog().GetMetadata()
-	metadata.Commit = max(metadata.Commit, applied.GetIndex())
-	r := &replica{
-		group:       g,
-		log:         g.log.With("raft_id", fmt.Sprintf("%x", metadata.RaftID)),
-		raftLog:     g.store.GetLog(),
-		id:          metadata.RaftID,
-		peers:       peertable.New(membership.NewRandomID(), g.config.Mesh.IsConnected),
-		gate:        appendGate{minBytes: g.limits.minUncommittedBytes},
-		probes:      probeFilter{},
-		transfers:   map[network.Identity]*snapshotTransfer{},
-		startedAt:   time.Now(),
-		lifecycle:   newLifecycle(),
-		storage:     newStorageQueue(metadata),
-		term:        metadata.Term,
-		commitIndex: metadata.Commit,
-		membership:  applied.GetMembership(),
-		applied:     applied,
-		replayIndex: metadata.Commit,
+	g.witness.raiseToApplied(applied)
+	if g.witness.fenceReached != nil {
+		g.witness.termStarts.LoadApplied(raftLog, applied)
 	}
-	_, r.last = r.raftLog.GetBounds()
-	r.witnessed = g.witnessed.get()
-	g.witnessed.raiseToApplied(applied)
-	if g.witnessed.fenceReached != nil {
-		g.termStarts.loadApplied(r.raftLog, applied)
-	}
-	r.recovery = recovery.NewMachine(g.store.IsTrusted())
-	r.hasQuarantine = g.store.HasQuarantine()
-	r.election, r.pending.answer = election.NewMachine(r.id, r.startedAt), g.answerRequest
-	if err := store.ScanEntries(r.raftLog, applied.GetIndex()+1, r.last.Index, r.trackPendingMembership); err != nil {
+	var members membership.Tracker
+	members.Restore(applied.GetMembership())
+	_, last := raftLog.GetBounds()
+	if err := store.ScanEntries(raftLog, applied.GetIndex()+1, last.Index, members.RecordAppend); err != nil {
 		return nil, err
 	}
-	r.node, err = raft.NewRawNode(&raft.Config{
-		ID:                        r.id,
-		ElectionTick:              int(checkQuorumTimeout / tickInterval),
-		HeartbeatTick:             1,
-		Storage:                   raftStorage{r.raftLog, r},
-		Applied:                   applied.GetIndex(),
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
-		MaxCommittedSizePerReady:  maxApplyBytes,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(r.log.Handler(), slog.LevelDebug)}, r.log},
-	})
+	r := &replica{
+		lifecycle: newLifecycle(), group: g, raftLog: raftLog, log: g.log.With("raft_id", fmt.Sprintf("%x", raftLog.GetMetadata().RaftID)),
+		appendBatches: make(chan *core.AppendBatch, 1), applyJobs: make(chan *core.ApplyJob, 1),
+		cancelTransfers: map[network.Identity]context.CancelFunc{},
+	}
 	r.receiver = transfer.NewReceiver(r.ctx, transfer.ReceiverConfig{
 		Store: g.store, ChunkSize: g.limits.snapshotChunkSize, Log: r.log, ReceivedBytes: g.metrics.snapshotBytes,
 		StopReplica: r.stop, OfferToRaft: r.offerSnapshot,
 	})
-	r.maintainer = &maintainer{lifecycle: r.lifecycle, group: g, log: r.log, raftLog: r.raftLog, receiver: r.receiver}
+	config := &g.config
+	r.maintainer = &maintainer{
+		lifecycle: r.lifecycle, directory: config.Directory, store: g.store, raftLog: raftLog, receiver: r.receiver,
+		getStatus: g.GetStatus, limits: &g.limits, log: r.log, logBytes: g.metrics.logBytes,
+	}
+	r.core, err = core.New(core.Config{
+		Self: config.Self, Incarnation: membership.NewRandomID(),
+		Log: raftLog, Metadata: raftLog.GetMetadata(), Applied: applied, Members: members,
+		IsTrusted: g.store.IsTrusted(), SupersededBy: g.store.GetSupersedingLeader(),
+		Membership: core.MembershipConfig{
+			InitialMembers: config.InitialMembers, Bootstrap: config.Bootstrap, MayFound: g.mayFound,
+			HasSetFilesAside: g.store.HasQuarantine() || g.store.GetSupersedingLeader() != nil,
+			MaxFormat:        config.MaxFormat, Settings: config.Settings,
+			ListRemovedMembers: g.listRemovedMembers, IsHistoryHeld: config.History.IsHeldByMajority,
+		},
+		MinUncommittedBytes: g.limits.minUncommittedBytes, IsReproducible: config.IsReproducible,
+		IsConnected: config.Mesh.IsConnected, IsRaftLaneStalled: config.Mesh.IsRaftLaneStalled,
+		Logger: r.log, Campaigns: g.metrics.campaigns,
+	}, r.readInput())
+	r.view = r.core.GetView()
 	return r, err
 }
 
-func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
-	defer recoverRaftError(&err)
+func (r *replica) startWorkers() {
 	g := r.group
+	appender := &appender{
+		lifecycle: r.lifecycle, store: g.store, raftLog: r.raftLog, appendSeconds: g.metrics.appendSeconds,
+		batches: r.appendBatches, finishBatch: r.core.FinishAppend,
+	}
+	applier := &applier{
+		lifecycle: r.lifecycle, store: g.store, machine: g.config.Machine, witness: &g.witness, log: r.log, snapshotCount: g.metrics.snapshots,
+		jobs: r.applyJobs, finishJob: r.core.FinishApply, applied: r.view.Applied,
+	}
+	r.watchState(g.store.GetState())
+	r.startWorker(appender.run)
+	r.startWorker(applier.run)
+	r.startWorker(r.maintainer.run)
+	r.startWorker(r.maintainer.runSpaceMonitor)
+	r.startWorker(func() error { return g.repairer.RunScrubs(r.ctx) })
+	r.startWorker(func() error { return g.repairer.RunRepairs(r.ctx, r.stop) })
+}
+
+func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
+	defer core.RecoverRaftError(&err)
+	router, envelopes := r.group.router, r.group.inbox.envelopes
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for r.ctx.Err() == nil && !r.isShutdownComplete() {
-		r.handleReady()
-		r.appendHeldProposals()
-		r.sendStatuses()
-		r.publishStatus()
+	for r.ctx.Err() == nil && !r.core.IsShutdownComplete() {
+		if err := r.handleOutput(r.core.TakeOutput(time.Now())); err != nil {
+			return err
+		}
+		proposals := router.proposals
+		if r.appendIntervalEnd != nil {
+			proposals = nil
+		}
 		select {
 		case <-r.ctx.Done():
 		case <-shutdown:
-			shutdown, r.shutdownAt = nil, time.Now()
-			if !r.isLeader() || !r.transferLeadership() {
+			if shutdown = nil; !r.startEvent().BeginShutdown() {
 				return errShutdown
 			}
 		case <-ticker.C:
-			r.handleTick()
+			r.startEvent().Tick(router.recentProposalBytes.Swap(0))
 		case task := <-r.tasks:
+			r.startEvent()
 			task()
-		case message := <-g.inbox:
-			r.receiveEnvelopes(message)
-		case <-r.pacer.intervalEnd:
-			r.endAppendInterval()
-		case proposal := <-r.getProposalQueue():
-			r.proposeBatch(drainQueue(proposal, g.proposals))
-		case read := <-g.reads:
-			r.requestReadIndex(drainQueue(read, g.reads))
+		case envelope := <-envelopes:
+			batch := drainQueue([]core.Envelope{envelope}, envelopes, maxEnvelopeCount)
+			r.startEvent().ReceiveEnvelopes(batch)
+		case <-r.appendIntervalEnd:
+			r.appendIntervalEnd = nil
+			r.startEvent().EndAppendInterval(drainQueue(nil, router.proposals, maxRequestCount))
+		case proposal := <-proposals:
+			r.startEvent().Propose(drainQueue([]*core.Request{proposal}, proposals, maxRequestCount))
+		case read := <-router.reads:
+			r.startEvent().RequestReadIndex(drainQueue([]*core.Request{read}, router.reads, maxRequestCount))
 		}
 	}
 	return errShutdown
 }
 
-func (r *replica) isReplaying() bool { return r.applied.GetIndex() < r.replayIndex }
-
-func (r *replica) handleTick() {
-	r.election.Tick(time.Now(), r.getFarthestRoundTrip())
-	r.recordDelays()
-	r.recordLateness()
-	if r.isLeader() {
-		// Only a leader ticks Raft. Followers keep its lease until election.go
-		// makes them forget the leader.
-		r.tickRaft()
-		r.checkLeaderProgress()
-	} else {
-		r.checkLeaderTimeout()
+// drainQueue extends batch, up to maxCount elements, with those that are queued now.
+func drainQueue[Element any](batch []Element, queue <-chan Element, maxCount int) []Element {
+	for range min(len(queue), maxCount-len(batch)) {
+		batch = append(batch, <-queue)
 	}
-	r.handleReady()
-	r.tickAssembler()
-	r.updatePlacement()
-	r.updateRetainedIndex()
-	r.cancelUselessSnapshots()
-	r.reviewPeers()
-	r.reconcileMembership()
-	r.publishMemberReports()
-	r.publishCommitPath()
-	r.updateGroupSpace()
-	r.logWaiting()
-	if r.election.GetTimeWithoutLeader(time.Now()) > noLeaderTimeout {
+	return batch
+}
+
+func (r *replica) readInput() core.Input {
+	g := r.group
+	input := g.witness.getInput()
+	input.Now, input.Roster, input.IsStateChecked = time.Now(), g.access.GetRoster(), g.repairer.IsStateChecked()
+	input.IsDiskBlocked, input.IsLowOnSpace = g.config.Directory.IsBlocked(), r.maintainer.isLowOnSpace.Load()
+	return input
+}
+
+func (r *replica) startEvent() *core.Core {
+	r.core.SetInput(r.readInput())
+	return r.core
+}
+
+// handleOutput returns a store.RestartError if output ends the replica.
+func (r *replica) handleOutput(output core.Output) error {
+	g := r.group
+	defer r.sendAnswers(output.Answers)
+	for _, message := range output.Messages {
+		r.sendMessage(message)
+	}
+	if output.Append != nil {
+		r.appendBatches <- output.Append
+	}
+	if output.Apply != nil {
+		r.applyJobs <- output.Apply
+	}
+	for _, snapshot := range output.Snapshots {
+		r.startSnapshotTransfer(snapshot)
+	}
+	for _, follower := range output.StaleSnapshots {
+		r.cancelTransfers[follower]()
+	}
+	if output.StartsAppendInterval {
+		r.appendIntervalEnd = time.After(core.AppendInterval)
+	}
+	if output.IsFenceReached {
+		wakeup.Signal(g.witness.fenceReached)
+	}
+	if output.IsConfirmationDue {
+		wakeup.Signal(g.witness.confirmationDue)
+	}
+	if output.Report != nil {
+		r.publishReport(output.Report)
+	}
+	if output.HasLeaderTimedOut {
 		r.route.close()
-		r.pending.abandonProposals()
 	}
-	if r.tickCount++; r.tickCount%int(statusInterval/tickInterval) == 0 || !r.isCaughtUp {
-		r.isBroadcastDue = true
+	for _, change := range output.LeaderChanges {
+		r.route.setLeader(change)
+		g.metrics.leaderChanges.Inc()
 	}
-}
-
-// reviewPeers acts on the peers' latest statuses.
-func (r *replica) reviewPeers() {
-	if r.isReplaying() || r.ctx.Err() != nil || !r.followWitness() || r.rejoinIfMajorityDiverged() {
-		return
-	}
-	r.tryBootstrap()
-	previousFenceTerm := r.recovery.GetReachedFenceTerm()
-	r.advanceRecovery()
-	if r.recovery.GetReachedFenceTerm() != previousFenceTerm {
-		wakeup.Signal(r.group.witnessed.fenceReached)
-	}
-	r.handleReady()
-	r.tryCampaign()
-}
-
-func (r *replica) receiveEnvelopes(first envelope) {
-	hasStatus := false
-	for message, remaining := first, min(len(r.group.inbox), 64); ; remaining-- {
-		switch {
-		case message.status != nil:
-			r.receiveStatus(message.from, message.status, message.isSurveyOnly)
-			hasStatus = true
-		case message.raft != nil:
-			r.receiveRaftMessage(message.from, message.raft)
-		default:
-			r.sendRequestedCommand(message.from, message.requestedIndex)
-		}
-		if remaining == 0 {
-			break
-		}
-		message = <-r.group.inbox
-	}
-	if hasStatus {
-		r.handleReady()
-		r.reviewPeers()
-	}
-}
-
-func (r *replica) receiveRaftMessage(from network.Identity, message *raftpb.Message) {
-	p := r.peers.FindByIdentity(from)
-	if p == nil || p.Status.GetRaftId() != message.GetFrom() || message.GetTo() != r.id || !r.admitMessage(message) {
-		return
-	}
-	switch message.GetType() {
-	case raftpb.MsgPreVote:
-		if r.hasLossyLinks(message.GetFrom()) {
-			return
-		}
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		// It would make this replica a follower again, which refuses to vote.
-		if r.leaderID == raft.None && r.hasLossyLinks(message.GetFrom()) {
-			return
-		}
-		// Heartbeats have their own connection. A leader whose appends cannot arrive must be replaced.
-		if message.GetType() == raftpb.MsgHeartbeat && r.group.config.Mesh.IsRaftLaneStalled(from) {
-			return
-		}
-		if message.GetTerm() >= r.term && message.GetFrom() == r.leaderID {
-			r.election.RecordLeaderContact()
-		}
-		if r.storage.isFull() && message.GetType() == raftpb.MsgApp {
-			return
-		}
-	case raftpb.MsgTimeoutNow:
-		r.route.handoverTerm = message.GetTerm() + 1
-	case raftpb.MsgVote:
-		// Raft sets the context only in a campaign that the leader has asked for.
-		if len(message.GetContext()) > 0 {
-			r.route.handoverTerm = message.GetTerm()
-		}
-	}
-	r.stepMessage(message)
-}
-
-// stepMessage ignores Raft's only possible error here: a response from a node
-// that is not, or no longer, in the configuration.
-func (r *replica) stepMessage(message *raftpb.Message) { _ = r.node.Step(message) }
-
-// advanceTerm makes the node a follower in term, if that is above its own. Raft
-// does so for any message with a higher term, and a follower ignores this one.
-func (r *replica) advanceTerm(term uint64) {
-	if term > r.term {
-		r.stepMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), To: new(r.id), Term: new(term)})
-		r.handleReady()
-	}
-}
-
-// handleReady takes all of Raft's output. Messages to peers leave before the
-// local append starts, so the leader syncs in parallel with its followers.
-func (r *replica) handleReady() {
-	for r.node.HasReady() {
-		ready := r.node.Ready()
-		previousTerm := r.term
-		if !raft.IsEmptyHardState(ready.HardState) {
-			r.term, r.commitIndex = ready.GetTerm(), ready.GetCommit()
-			r.gate.recordCommit(time.Now(), r.commitIndex)
-		}
-		if !raft.IsEmptySnap(ready.Snapshot) {
-			r.acceptSnapshot()
-		}
-		if count := len(ready.Entries); count > 0 {
-			r.last = raftlog.Position{Term: ready.Entries[count-1].GetTerm(), Index: ready.Entries[count-1].GetIndex()}
-			r.trackPendingMembership(ready.Entries)
-		}
-		for _, state := range ready.ReadStates {
-			r.pending.resolveReads(state)
-		}
-		if ready.SoftState != nil && ready.Lead != r.leaderID {
-			r.changeLeader(ready.Lead)
-		} else if r.term != previousTerm {
-			r.changeLeader(r.leaderID)
-		}
-		for _, message := range ready.Messages {
-			switch message.GetType() {
-			case raftpb.MsgStorageAppend:
-				r.queueAppend(message)
-			case raftpb.MsgStorageApply:
-				r.storage.pushApply(applyJob{message: message})
-			case raftpb.MsgApp:
-				if !r.pacer.tryDefer(message) {
-					r.sendRaftMessage(message)
-				}
-			case raftpb.MsgSnap:
-				r.startSnapshotTransfer(message)
-			case raftpb.MsgTimeoutNow:
-				// It enables an election, so it waits until the horizon is durable.
-				r.queueAppend(&raftpb.Message{Responses: []*raftpb.Message{message}})
-			default:
-				r.sendRaftMessage(message)
-			}
-		}
-	}
-	r.storage.dispatch(r.getRequiredFormat())
-}
-
-func (r *replica) changeLeader(leaderID uint64) {
-	r.leaderID = leaderID
-	r.election.SetLeader(time.Now(), leaderID)
-	r.pending.abandonReads()
-	r.resetGate()
-	if leaderID == raft.None {
-		return
-	}
-	leader := r.group.config.Self
-	if p := r.peers.FindByRaftID(leaderID); p != nil {
-		leader = p.Identity
-	}
-	r.route.setLeader(leader, r.term)
-	r.group.metrics.leaderChanges.Inc()
-	r.log.Info("leader is known", "leader", leader, "term", r.term, "is_self", r.isLeader())
-}
-
-func (r *replica) publishStatus() {
-	r.updateCaughtUp()
-	r.publishMemberships()
-	status := Status{
-		IsLeader:     r.isLeaderReady(),
-		Term:         r.term,
-		IsFenced:     r.isFenced(),
-		CaughtUp:     r.isCaughtUp,
-		Voting:       r.recovery.IsVerified() && membership.IsVoter(r.getNewestMembership(), r.id),
-		IsLowOnSpace: r.isGroupLowOnSpace,
-		AppliedIndex: r.applied.GetIndex(),
-		ActiveFormat: membership.GetFormat(r.applied.GetMembership()),
-		Waiting:      r.describeWaiting(),
+	if output.Restart != nil {
+		return &store.RestartError{Change: r.planFileChange(output.Restart)}
 	}
 	var target route
-	if r.leaderID != raft.None {
-		status.Leader, target = r.route.leader, r.route
+	if r.view.HasLeader() {
+		target = r.route
 	}
-	r.group.publishStatus(status, target)
+	g.access.SetAccess(output.Access)
+	g.publisher.publishStatus(output.Status, target)
+	return nil
+}
+
+func (r *replica) sendMessage(message core.Message) {
+	mesh, payload := r.group.config.Mesh, message.Command
+	if message.Body != nil {
+		payload = peerpb.MustMarshal(message.Body)
+	}
+	if message.IsUrgent {
+		mesh.SendUrgent(message.To, message.Kind, payload)
+	} else if !mesh.Send(message.To, message.Kind, payload) && message.FollowerID != raft.None {
+		r.core.ReportUnreachable(message.FollowerID)
+	}
+}
+
+func (r *replica) sendAnswers(answers []core.Answer) {
+	for _, answer := range answers {
+		r.group.router.answerRequest(answer.Request, answer.Response)
+	}
+}
+
+func (r *replica) publishReport(report *core.TickReport) {
+	g := r.group
+	g.inbox.useAssembler(func(assembler *relay.Assembler, now time.Time) {
+		assembler.SetSources(report.RelaySources)
+		assembler.Tick(now, report.FarthestRoundTrip)
+	})
+	r.maintainer.setIndexes(r.view.Applied.GetIndex(), report.RetainedIndex)
+	g.metrics.voters.Set(float64(len(r.view.Members.ListVoters())))
+	g.publisher.report.Store(report)
+}
+
+// planFileChange returns nil, or what restart does to the files once the workers have stopped.
+func (r *replica) planFileChange(restart *core.Restart) (change func() error) {
+	s := r.group.store
+	if restart.Genesis != nil {
+		r.log.Info("bootstrapping the group", "member_count", len(restart.Genesis.GetMembers()))
+		return func() error { return s.WriteGenesis(restart.Genesis) }
+	}
+	switch reason := restart.Restart; reason {
+	case recovery.RejoinRemoved, recovery.RejoinRolledBack:
+		r.log.Warn("rejoining as a learner under a new Raft ID", "reason", reason, "last_index", r.view.Last.Index)
+		r.group.metrics.rejoins.WithLabelValues(string(reason)).Inc()
+		return s.RenewRaftID
+	case recovery.RejoinDiverged:
+		r.log.Error("the group has gone on without commands that this replica has applied; other members were restored from backups")
+		return func() error {
+			if err := s.QuarantineReplica(); err != nil {
+				return err
+			}
+			return s.Open()
+		}
+	case recovery.RejoinSuperseded:
+		return func() error { return s.ReplaceSupersededFiles(restart.Leader) }
+	case recovery.RestartWithSupersededFiles:
+		return s.ReopenSupersededFiles
+	case recovery.RestartInNewGeneration:
+		r.log.Warn("the registry knows a newer generation of the group", "generation", r.view.Record.Generation.Number)
+	}
+	return nil
+}
+
+func (r *replica) startSnapshotTransfer(snapshot core.SnapshotTransfer) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.cancelTransfers[snapshot.To] = cancel
+	r.log.Info("sending snapshot", "peer", snapshot.To)
+	sender := transfer.Sender{Mesh: r.group.config.Mesh, Follower: snapshot.To, ChunkSize: r.group.limits.snapshotChunkSize}
+	r.startWorker(func() error {
+		result := raft.SnapshotFinish
+		err := r.group.View(func(state pebble.Reader) error { return sender.SendSnapshot(ctx, state, snapshot.Message) })
+		if err != nil {
+			result = raft.SnapshotFailure
+			if ctx.Err() == nil {
+				r.log.Warn("send snapshot", "peer", snapshot.To, "error", err)
+			}
+			wakeup.Sleep(ctx, maintenanceInterval) // Backs off before Raft tries again.
+		}
+		cancel()
+		return r.runInLoop(context.Background(), func() {
+			delete(r.cancelTransfers, snapshot.To)
+			r.core.FinishSnapshotTransfer(snapshot, result)
+		})
+	})
+}
+
+func (r *replica) offerSnapshot(ctx context.Context, from network.Identity, message *raftpb.Message, staged *store.StagedSnapshot) (bool, error) {
+	isAccepted := make(chan bool, 1)
+	err := r.runInLoop(ctx, func() {
+		defer close(isAccepted) // Raft reports a failed read of the log by a panic.
+		isAccepted <- r.core.OfferSnapshot(from, message, staged)
+	})
+	return err == nil && <-isAccepted, err
 }

@@ -264,6 +264,6 @@ func TestBareMajorityDoesNotWaitForALogThatCannotLead(t *testing.T) {
 }
 
 func (c *cluster) getLastIndex(index int) (lastIndex uint64) {
-	require.NoError(c.t, c.getGroup(index).callReplica(c.t.Context(), func(r *replica) error { lastIndex = r.last.Index; return nil }))
+	require.NoError(c.t, c.getGroup(index).callReplica(c.t.Context(), func(r *replica) error { lastIndex = r.view.Last.Index; return nil }))
 	return lastIndex
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -27,7 +28,7 @@ func TestRemovedMemberHasNoEffectOnTheGroup(t *testing.T) {
 			transport.KindPropose: []byte("forged"), transport.KindProposeRelayed: []byte("forged"), transport.KindReadIndex: nil,
 			transport.KindSnapshotChunk: peerpb.MustMarshal(&peerpb.ReplicationSnapshotChunk{LeaderTerm: term}),
 		} {
-			if reply, err := removed.Call(c.t.Context(), getTestIdentity(leader), kind, request); err == nil && !slices.Equal(reply, []byte{byte(outcomeNotLeader)}) {
+			if reply, err := removed.Call(c.t.Context(), getTestIdentity(leader), kind, request); err == nil && !slices.Equal(reply, []byte{byte(core.OutcomeNotLeader)}) {
 				c.t.Errorf("%s of a removed member was accepted", kind)
 			}
 		}

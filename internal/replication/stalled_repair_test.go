@@ -46,7 +46,7 @@ func TestStalledRepairAsksForAnOperatorOnlyWhileAllMembersRun(t *testing.T) {
 		c.wipeAndStart(0)
 		<-time.After(transfer.MaxRepairDelay)
 		c.acknowledged = flushed
-		require.NoError(c.t, c.getGroup(1).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte("rebuilt")}, func(Survey) error { return nil }))
+		require.NoError(c.t, c.getGroup(1).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte("rebuilt")}, func(ReplicaSetStatus) error { return nil }))
 		c.checkConverged()
 	})
 }

@@ -269,7 +269,7 @@ func TestSurveyedRemovedMemberReadsOnlyAfterALossAndCannotJoin(t *testing.T) {
 			require.Equal(c.t, removed, c.surveyReplicas(index).Newest, "node %d", index)
 			require.NoError(c.t, c.getGroup(index).CheckMember(removed), "node %d", index)
 			require.NoError(c.t, callApplyCommitted(index), "node %d", index)
-			require.Error(c.t, c.getGroup(index).checkSender(removed), "node %d", index)
+			require.False(c.t, c.getGroup(index).access.MayParticipate(removed), "node %d", index)
 		}
 	})
 }

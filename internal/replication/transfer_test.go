@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 )
 
 // roundMachine has the write pattern of the bid log. A command either has no
@@ -96,7 +97,7 @@ func (c *transferTest) proposeCommands(command string, count int) {
 		proposals.Go(func() { c.proposeCommand(command) })
 	}
 	proposals.Wait()
-	<-time.After(peerTimeout + 2*maintenanceInterval)
+	<-time.After(peertable.Timeout + 2*maintenanceInterval)
 }
 
 // startLoad proposes 20 rounds a second, and limits the transfer to a chunk in 10 ms.

@@ -2,83 +2,21 @@ package replication
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-// A replica serves only the history that it has applied, and learns of a commit only from a leader. So before
-// a rebuild gives up missing history, its source tells the other survivors which of their entries are committed.
-
-// committedTerms maps terms to the index of a committed entry. Every earlier entry of
-// such a term is committed too, in any log, because one leader has appended all of them.
-type committedTerms map[uint64]uint64
-
-func (c committedTerms) encode(generation Generation) (data []byte) {
-	for term, index := range c {
-		// Append fails only for a type without a fixed size.
-		data, _ = binary.Append(data, binary.BigEndian, encodedEntry{generation.Number, generation.GroupID, term, index})
-	}
-	return data
-}
-
-// parseCommittedTerms omits the entries of other generations.
-func parseCommittedTerms(data []byte, generation Generation) (committedTerms, error) {
-	entrySize := binary.Size(encodedEntry{})
-	entries, terms := make([]encodedEntry, len(data)/entrySize), committedTerms{}
-	if size, err := binary.Decode(data, binary.BigEndian, entries); err != nil || size != len(data) {
-		return nil, fmt.Errorf("list of committed entries has %d bytes, expected a multiple of %d", len(data), entrySize)
-	}
-	for _, entry := range entries {
-		if (Generation{Number: entry.GenerationNumber, GroupID: entry.GroupID}) == generation {
-			terms[entry.Term] = entry.Index
-		}
-	}
-	return terms, nil
-}
-
-// findCommitIndex returns the last entry of log that is known to be committed, and at least commitIndex.
-func (c committedTerms) findCommitIndex(log *raftlog.Log, commitIndex uint64) uint64 {
-	for _, last := log.GetBounds(); last.Index > commitIndex; last.Index-- {
-		if term, err := log.Term(last.Index); err == nil && last.Index <= c[term] {
-			return last.Index
-		}
-	}
-	return commitIndex
-}
-
-// listCommittedTerms stops at the applied index, so that no peer expires history that this replica retains.
-func (r *replica) listCommittedTerms() committedTerms {
-	appliedIndex, terms := r.applied.GetIndex(), committedTerms{}
-	for index := appliedIndex; index > 0; index-- {
-		term, err := r.raftLog.Term(index)
-		if err != nil || index == appliedIndex && term != r.applied.GetTerm() {
-			break
-		}
-		terms[term] = max(terms[term], index)
-	}
-	// The witness's entry of a voter that has been down may precede this log.
-	if r.witnessed.Generation == membership.GetGeneration(r.applied.GetMembership()) {
-		for _, synced := range r.witnessed.Synced {
-			if synced.Index <= appliedIndex && !r.contradictsApplied(synced.Index, synced.Term) {
-				terms[synced.Term] = max(terms[synced.Term], synced.Index)
-			}
-		}
-	}
-	return terms
-}
 
 // ApplyCommittedAtPeers returns once each running replica of this generation has applied those entries
 // of its log that this replica has applied. It does nothing in a group with a leader.
@@ -87,16 +25,16 @@ func (g *Group) ApplyCommittedAtPeers(ctx context.Context) error {
 	var peers []network.Identity
 	var request []byte
 	err := g.callReplica(ctx, func(r *replica) error {
-		if r.surveyReplicas().HasLeader {
+		if r.view.ComputeReplicaSetStatus(g.access).HasLeader {
 			return nil
 		}
-		generation := membership.GetGeneration(r.applied.GetMembership())
-		for _, p := range r.peers.ListRunning() {
-			if getPeerGeneration(p) == generation && p.Status.GetAppliedIndex() < min(p.GetLast().Index, r.applied.GetIndex()) {
+		generation := membership.GetGeneration(r.view.Applied.GetMembership())
+		for _, p := range r.view.Peers.ListRunning() {
+			if p.GetGeneration() == generation && p.Status.GetAppliedIndex() < min(p.GetLast().Index, r.view.Applied.GetIndex()) {
 				peers = append(peers, p.Identity)
 			}
 		}
-		request = r.listCommittedTerms().encode(generation)
+		request = r.view.ListCommittedTerms().Encode(generation)
 		return nil
 	})
 	ctx, cancel := context.WithTimeout(ctx, transfer.RepairCallTimeout)
@@ -121,15 +59,15 @@ func (g *Group) handleApplyCommitted(ctx context.Context, from network.Identity,
 	}
 	var commitIndex uint64
 	err := g.callReplica(ctx, func(r *replica) error {
-		terms, err := parseCommittedTerms(request, membership.GetGeneration(r.applied.GetMembership()))
-		if err != nil || r.leaderID != raft.None {
+		terms, err := recovery.ParseCommittedTerms(request, membership.GetGeneration(r.view.Applied.GetMembership()))
+		if err != nil || r.view.HasLeader() {
 			return err
 		}
 		// Without a leader, Raft takes a commit index only from its storage.
-		if commitIndex = terms.findCommitIndex(r.raftLog, r.commitIndex); commitIndex > r.commitIndex {
+		if commitIndex = terms.FindCommitIndex(r.view.Log, r.view.CommitIndex); commitIndex > r.view.CommitIndex {
 			r.stop(&store.RestartError{Change: func() error {
 				metadata := g.store.GetLog().GetMetadata()
-				metadata.Commit = terms.findCommitIndex(g.store.GetLog(), metadata.Commit)
+				metadata.Commit = terms.FindCommitIndex(g.store.GetLog(), metadata.Commit)
 				return g.store.GetLog().Append(metadata, nil)
 			}})
 		}
@@ -154,9 +92,9 @@ type unappliedRange struct {
 func (g *Group) FetchUnappliedCommands(ctx context.Context) (commands [][]byte, err error) {
 	var ranges []unappliedRange
 	err = g.callReplica(ctx, func(r *replica) error {
-		peers := slices.SortedFunc(slices.Values(r.peers.ListRunning()), func(p, other *peertable.Peer) int { return compareLogs(other, p) })
+		peers := slices.SortedFunc(slices.Values(r.view.Peers.ListRunning()), func(p, other *peertable.Peer) int { return other.CompareLog(p) })
 		for _, p := range peers {
-			if getPeerGeneration(p) == membership.GetGeneration(r.applied.GetMembership()) {
+			if p.GetGeneration() == membership.GetGeneration(r.view.Applied.GetMembership()) {
 				ranges = append(ranges, unappliedRange{p.Identity, p.Status.GetAppliedIndex() + 1, p.GetLast()})
 			}
 		}

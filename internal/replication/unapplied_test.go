@@ -93,21 +93,3 @@ func TestDeposedLeaderAppliesNoReplacedEntry(t *testing.T) {
 		require.True(c.t, c.getGroup(older).HasUnappliedEntries())
 	})
 }
-
-func FuzzParseCommittedTerms(f *testing.F) {
-	generation := Generation{Number: 1, GroupID: 2}
-	f.Add(committedTerms{3: 4, 5: 6}.encode(generation))
-	f.Add(committedTerms{3: 4}.encode(Generation{Number: 1, GroupID: 3}))
-	f.Add([]byte{1})
-	f.Add([]byte{})
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if terms, err := parseCommittedTerms(data, generation); err == nil {
-			actual, err := parseCommittedTerms(terms.encode(generation), generation)
-			require.NoError(t, err)
-			require.Equal(t, terms, actual)
-			actual, err = parseCommittedTerms(terms.encode(generation), Generation{Number: 1, GroupID: 3})
-			require.NoError(t, err)
-			require.Empty(t, actual)
-		}
-	})
-}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -59,7 +61,7 @@ func TestLongWaitIsLoggedWithItsCauses(t *testing.T) {
 		c.wipe(wiped)
 		c.start(restarted, wiped)
 
-		records := recorder.collectRecords(firstWaitingLogDelay + waitingLogInterval*3/2)
+		records := recorder.collectRecords(core.FirstWaitingLogDelay + core.WaitingLogInterval*3/2)
 		for _, index := range []int{restarted, running} {
 			if len(records[index]) != 2 {
 				c.t.Fatalf("node %d logged %d reports, expected 2", index, len(records[index]))
@@ -69,13 +71,13 @@ func TestLongWaitIsLoggedWithItsCauses(t *testing.T) {
 				c.t.Errorf("node %d logged %+v, expected node %d as unreachable and node %d as without data", index, record, absent, wiped)
 			}
 		}
-		if record := records[running][0]; record.Reason != waitingForLeader || !slices.Equal(record.Unverified, []network.Identity{getTestIdentity(restarted)}) {
+		if record := records[running][0]; record.Reason != recovery.WaitingForLeader || !slices.Equal(record.Unverified, []network.Identity{getTestIdentity(restarted)}) {
 			c.t.Errorf("node %d logged %+v, expected a wait for a leader and node %d as unverified", running, record, restarted)
 		}
 
 		c.start(absent)
 		c.checkConverged()
-		if records := recorder.collectRecords(2 * waitingLogInterval); len(records) > 0 {
+		if records := recorder.collectRecords(2 * core.WaitingLogInterval); len(records) > 0 {
 			c.t.Errorf("a healthy group logged %+v", records)
 		}
 	})

@@ -3,6 +3,8 @@ package election
 import (
 	"slices"
 	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 )
 
 // A link that loses packets delivers in bursts, between which TCP waits to retransmit. Enough heartbeats arrive
@@ -87,7 +89,7 @@ func (l *links) RecordLateness(samples map[uint64]time.Duration) {
 			upGapCounts = append(upGapCounts, link.getGapCount())
 		}
 	}
-	majoritySize := len(gapCounts)/2 + 1
+	majoritySize := membership.GetQuorumSize(len(gapCounts))
 	if len(upGapCounts) >= majoritySize {
 		gapCounts = upGapCounts
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 )
 
@@ -110,7 +111,7 @@ func (m *Machine) TryCampaign(now time.Time, view View) bool {
 			rank++
 		}
 	}
-	if readyCount <= view.VoterCount/2 {
+	if readyCount < membership.GetQuorumSize(view.VoterCount) {
 		m.timerStartedAt = now
 		return false
 	}

@@ -3,6 +3,8 @@ package election
 import (
 	"slices"
 	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 )
 
 // A proposal takes a round trip from its proposer to the leader, and one from the leader to a
@@ -51,11 +53,12 @@ func ComputeEstimate(links []Link, voterCount int) (estimate Estimate) {
 			voterRoundTrips = append(voterRoundTrips, link.RoundTrip)
 		}
 	}
-	if len(voterRoundTrips) <= voterCount/2 || estimate.ReachableRate == 0 {
+	quorumSize := membership.GetQuorumSize(voterCount)
+	if len(voterRoundTrips) < quorumSize || estimate.ReachableRate == 0 {
 		return Estimate{}
 	}
 	slices.Sort(voterRoundTrips)
-	estimate.Latency = voterRoundTrips[voterCount/2] + time.Duration(weightedRoundTrips/float64(estimate.ReachableRate))
+	estimate.Latency = voterRoundTrips[quorumSize-1] + time.Duration(weightedRoundTrips/float64(estimate.ReachableRate))
 	return estimate
 }
 

@@ -1,6 +1,10 @@
 package election
 
-import "time"
+import (
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
+)
 
 // A leader can send its heartbeats and still hold up the group, because it answers only what it has
 // stored and applied itself. No fixed limit tells that from an overload of all replicas. So each
@@ -54,7 +58,7 @@ func (p *progress) RecordDelays(now time.Time, sample Delays, peerDelays []time.
 		}
 	}
 	// Any leader waits for the logs of a majority, but only for its own apply.
-	wouldGain := fasterCount > voterCount/2 || fasterCount > 0 && p.mean.Append < p.mean.Apply/slownessFactor
+	wouldGain := fasterCount >= membership.GetQuorumSize(voterCount) || fasterCount > 0 && p.mean.Append < p.mean.Apply/slownessFactor
 	switch {
 	case p.GetDelay() < minSlowDelay || !wouldGain:
 		p.slowSince, p.isYielding = time.Time{}, false

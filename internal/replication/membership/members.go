@@ -74,3 +74,20 @@ func NewConfState(membership *peerpb.ReplicationMembership) *raftpb.ConfState {
 	}
 	return state
 }
+
+// ListIdentities returns the node of each member.
+func ListIdentities(membership *peerpb.ReplicationMembership) (identities []network.Identity) {
+	for _, member := range membership.GetMembers() {
+		identities = append(identities, GetIdentity(member))
+	}
+	return identities
+}
+
+// NewSnapshot describes a state to Raft.
+func NewSnapshot(applied *peerpb.ReplicationAppliedState) *raftpb.Snapshot {
+	return &raftpb.Snapshot{
+		Data: peerpb.MustMarshal(applied),
+		Metadata: &raftpb.SnapshotMetadata{Index: new(applied.GetIndex()), Term: new(applied.GetTerm()),
+			ConfState: NewConfState(applied.GetMembership())},
+	}
+}

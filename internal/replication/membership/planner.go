@@ -19,11 +19,9 @@ import (
 //   - No change lowers the quorum below a majority of the desired voters, and a rebuilt group reaches that quorum
 //     before it accepts commands. A Raft ID that no node has any longer therefore stays a voter if necessary.
 type Planner struct {
-	Current *peerpb.ReplicationMembership
-	Desired []Member
-	// RosterVersion is the version of desired.
-	RosterVersion uint64
-	LeaderID      uint64
+	Current  *peerpb.ReplicationMembership
+	Roster   Roster
+	LeaderID uint64
 	// joining holds the active replicas of desired members whose Raft IDs are not in current.
 	Joining []*peerpb.ReplicationMember
 	// states has an element for each Raft ID of current and of joining.
@@ -54,12 +52,12 @@ func (p *Planner) PlanChange() (change *raftpb.ConfChange, isLeaderObsolete bool
 		return change, false
 	}
 	leader := FindReplica(p.Current, p.LeaderID)
-	return nil, leader != nil && !slices.Contains(p.Desired, Member{Identity: GetIdentity(leader)})
+	return nil, leader != nil && !p.Roster.HasVoter(GetIdentity(leader))
 }
 
 func (p *Planner) planLearnerRemoval() *raftpb.ConfChange {
 	for _, member := range p.Current.GetMembers() {
-		_, isDesired := FindMember(p.Desired, GetIdentity(member))
+		isDesired := p.Roster.HasMember(GetIdentity(member))
 		state := p.States[member.GetRaftId()]
 		if member.GetIsVoter() {
 			continue
@@ -80,9 +78,8 @@ func (p *Planner) planLearnerAddition() *raftpb.ConfChange {
 
 func (p *Planner) planPromotion() *raftpb.ConfChange {
 	for _, learner := range p.Current.GetMembers() {
-		member, isDesired := FindMember(p.Desired, GetIdentity(learner))
 		state := p.States[learner.GetRaftId()]
-		if learner.GetIsVoter() || !isDesired || member.NonVoting || !state.IsActive || !state.IsCaughtUp {
+		if learner.GetIsVoter() || !p.Roster.HasVoter(GetIdentity(learner)) || !state.IsActive || !state.IsCaughtUp {
 			continue
 		}
 		// The old Raft ID stays until now, so that the quorum does not shrink for
@@ -97,38 +94,28 @@ func (p *Planner) planPromotion() *raftpb.ConfChange {
 	return nil
 }
 
-func getQuorum(voterCount int) int { return voterCount/2 + 1 }
-
-func (p *Planner) getDesiredQuorum() int {
-	return getQuorum(len(slices.DeleteFunc(slices.Clone(p.Desired), func(member Member) bool { return member.NonVoting })))
-}
+func (p *Planner) getDesiredQuorum() int { return GetQuorumSize(len(p.Roster.ListVoters())) }
 
 // mayRemoveVoter reports whether one voter fewer keeps the quorum, or at least the desired one.
 func (p *Planner) mayRemoveVoter() bool {
 	voterCount := len(ListVoters(p.Current))
-	return getQuorum(voterCount-1) >= min(getQuorum(voterCount), p.getDesiredQuorum())
+	return GetQuorumSize(voterCount-1) >= min(GetQuorumSize(voterCount), p.getDesiredQuorum())
 }
 
 // planPlaceholder raises the quorum of a rebuilt group that only a bare majority of the desired voters has joined.
 // It gives an absent one a voting Raft ID that no replica has, which leaves that node in the state of a wiped voter.
 func (p *Planner) planPlaceholder() *raftpb.ConfChange {
-	if !p.Current.GetIsRebuilding() || !HasDesiredMajority(p.Current, p.Desired) {
+	absent := p.Roster.ListJoiningVoters(p.Current)
+	if !p.Current.GetIsRebuilding() || !p.Roster.HasQuorumIn(p.Current) || len(absent) == 0 {
 		return nil
 	}
-	voters := ListVoterIdentities(p.Current, 0)
-	for _, member := range p.Desired {
-		if member.NonVoting || slices.Contains(voters, member.Identity) {
-			continue
-		}
-		// Unknown settings would stop the expiry of bids, and the leader's add no value to the group's range.
-		raftID, settings := NewRandomID(), FindFormerSettings(p.Current, member.Identity)
-		if settings == nil {
-			settings = p.States[p.LeaderID].Settings
-		}
-		p.States[raftID] = MemberState{Settings: settings}
-		return p.newSafeChange(raftpb.ConfChangeAddNode, &peerpb.ReplicationMember{RaftId: raftID, Identity: member.Identity[:]})
+	// Unknown settings would stop the expiry of bids, and the leader's add no value to the group's range.
+	raftID, settings := NewRandomID(), FindFormerSettings(p.Current, absent[0])
+	if settings == nil {
+		settings = p.States[p.LeaderID].Settings
 	}
-	return nil
+	p.States[raftID] = MemberState{Settings: settings}
+	return p.newSafeChange(raftpb.ConfChangeAddNode, &peerpb.ReplicationMember{RaftId: raftID, Identity: absent[0][:]})
 }
 
 // planVoterRemoval also demotes a voter that should become a non-voting member.
@@ -136,23 +123,19 @@ func (p *Planner) planVoterRemoval() *raftpb.ConfChange {
 	if !p.mayRemoveVoter() {
 		return nil
 	}
-	voters := &peerpb.ReplicationMembership{Members: ListVoters(p.Current)}
-	isPromotionPending := slices.ContainsFunc(p.Desired, func(member Member) bool {
-		return !member.NonVoting && !HasIdentity(voters, member.Identity) && !p.IsLost(member.Identity)
-	})
-	for _, voter := range voters.GetMembers() {
-		member, isDesired := FindMember(p.Desired, GetIdentity(voter))
+	isPromotionPending := slices.ContainsFunc(p.Roster.ListJoiningVoters(p.Current), func(voter network.Identity) bool { return !p.IsLost(voter) })
+	for _, voter := range ListVoters(p.Current) {
 		state, changeType := p.States[voter.GetRaftId()], raftpb.ConfChangeRemoveNode
 		switch {
 		case p.IsLost(GetIdentity(voter)):
 		case state.IsSuperseded && slices.Contains(ListVoterIdentities(p.Current, voter.GetRaftId()), GetIdentity(voter)):
-		case isDesired && !member.NonVoting, isPromotionPending && state.IsActive:
+		case p.Roster.HasVoter(GetIdentity(voter)), isPromotionPending && state.IsActive:
 			continue
 		case !state.IsSuperseded && !p.IsHistoryHeld(ListVoterIdentities(p.Current, voter.GetRaftId())):
 			continue
 		case voter.GetRaftId() == p.LeaderID:
 			continue
-		case isDesired && !state.IsSuperseded:
+		case p.Roster.HasMember(GetIdentity(voter)) && !state.IsSuperseded:
 			changeType = raftpb.ConfChangeAddLearnerNode
 		}
 		if change := p.newSafeChange(changeType, voter); change != nil {
@@ -169,15 +152,10 @@ func (p *Planner) newSafeChange(
 	next := NewSuccessor(p.Current, changeType, &peerpb.ReplicationMember{
 		RaftId: member.GetRaftId(), Identity: member.GetIdentity(), Settings: p.States[member.GetRaftId()].Settings,
 	})
-	next.RosterVersion = p.RosterVersion
-	voters, activeCount := ListVoters(next), 0
-	next.IsRebuilding = next.GetIsRebuilding() && (!HasDesiredMajority(next, p.Desired) || getQuorum(len(voters)) < p.getDesiredQuorum())
-	for _, voter := range voters {
-		if p.States[voter.GetRaftId()].IsActive {
-			activeCount++
-		}
-	}
-	if activeCount <= len(voters)/2 {
+	next.RosterVersion = p.Roster.Version
+	voters := ListVoters(next)
+	next.IsRebuilding = next.GetIsRebuilding() && (!p.Roster.HasQuorumIn(next) || GetQuorumSize(len(voters)) < p.getDesiredQuorum())
+	if !HasQuorum(voters, func(voter *peerpb.ReplicationMember) bool { return p.States[voter.GetRaftId()].IsActive }) {
 		return nil
 	}
 	return NewConfChange(changeType, member, next)

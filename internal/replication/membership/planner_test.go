@@ -46,7 +46,7 @@ func TestMembershipPlannerOrdersItsChanges(t *testing.T) {
 			IsHistoryHeld: func([]network.Identity) bool { return !test.isHistoryMissing },
 		}
 		for _, index := range test.desired {
-			planner.Desired = append(planner.Desired, Member{Identity: network.Identity{byte(index)}})
+			planner.Roster.Members = append(planner.Roster.Members, Member{Identity: network.Identity{byte(index)}})
 		}
 		for index := 1; index <= 4; index++ {
 			identity := network.Identity{byte(index)}

@@ -15,13 +15,30 @@ type Member struct {
 	NonVoting bool
 }
 
-// Roster is the membership that the operator desires. The leader moves the group towards it.
+// RemovedMember is a node that the roster no longer lists, and that is not retired.
+type RemovedMember struct {
+	Identity network.Identity
+	// LastRosterVersion is that of the newest roster that lists the node.
+	LastRosterVersion uint64
+}
+
+// Roster holds the members that the operator desires. It is immutable.
 type Roster struct {
 	Version uint64
 	Members []Member
 }
 
-// ListVoters returns the members that should vote.
+// HasMember reports whether identity should hold a replica.
+func (r Roster) HasMember(identity network.Identity) bool {
+	return slices.ContainsFunc(r.Members, func(member Member) bool { return member.Identity == identity })
+}
+
+// HasVoter reports whether identity should vote.
+func (r Roster) HasVoter(identity network.Identity) bool {
+	return slices.Contains(r.Members, Member{Identity: identity})
+}
+
+// ListVoters returns the members that should vote, in a new slice.
 func (r Roster) ListVoters() (voters []network.Identity) {
 	for _, member := range r.Members {
 		if !member.NonVoting {
@@ -31,42 +48,36 @@ func (r Roster) ListVoters() (voters []network.Identity) {
 	return voters
 }
 
+// ListJoiningVoters returns the members that should vote, but have no vote in membership.
+func (r Roster) ListJoiningVoters(membership *peerpb.ReplicationMembership) []network.Identity {
+	return slices.DeleteFunc(r.ListVoters(), func(voter network.Identity) bool { return hasVote(membership, voter) })
+}
+
+// HasQuorum reports whether isIncluded holds for a majority of the members that should vote.
+func (r Roster) HasQuorum(isIncluded func(network.Identity) bool) bool {
+	return HasQuorum(r.ListVoters(), isIncluded)
+}
+
+// HasQuorumIn reports whether a majority of the members that should vote has a vote in membership.
+func (r Roster) HasQuorumIn(membership *peerpb.ReplicationMembership) bool {
+	return r.HasQuorum(func(voter network.Identity) bool { return hasVote(membership, voter) })
+}
+
+func hasVote(membership *peerpb.ReplicationMembership, identity network.Identity) bool {
+	return slices.ContainsFunc(membership.GetMembers(), func(member *peerpb.ReplicationMember) bool {
+		return member.GetIsVoter() && GetIdentity(member) == identity
+	})
+}
+
 // CheckMembers fails unless members has a voter and no duplicate.
 func CheckMembers(members []Member) error {
-	if !slices.ContainsFunc(members, func(member Member) bool { return !member.NonVoting }) {
+	if len(Roster{Members: members}.ListVoters()) == 0 {
 		return errors.New("no voting member")
 	}
 	for index, member := range members {
-		if _, isDuplicate := FindMember(members[:index], member.Identity); isDuplicate {
+		if (Roster{Members: members[:index]}).HasMember(member.Identity) {
 			return fmt.Errorf("identity %s appears twice", member.Identity)
 		}
 	}
 	return nil
-}
-
-func FindMember(members []Member, identity network.Identity) (Member, bool) {
-	index := slices.IndexFunc(members, func(member Member) bool { return member.Identity == identity })
-	if index < 0 {
-		return Member{}, false
-	}
-	return members[index], true
-}
-
-// IsDesiredMajority reports whether isIncluded holds for a majority of the desired voters.
-func IsDesiredMajority(desired []Member, isIncluded func(network.Identity) bool) bool {
-	voterCount, includedCount := 0, 0
-	for _, member := range desired {
-		if member.NonVoting {
-			continue
-		}
-		if voterCount++; isIncluded(member.Identity) {
-			includedCount++
-		}
-	}
-	return includedCount > voterCount/2
-}
-
-func HasDesiredMajority(membership *peerpb.ReplicationMembership, desired []Member) bool {
-	voters := ListVoterIdentities(membership, 0)
-	return IsDesiredMajority(desired, func(identity network.Identity) bool { return slices.Contains(voters, identity) })
 }

@@ -1,9 +1,11 @@
 package peertable
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -18,6 +20,7 @@ type Peer struct {
 	// Status is the latest one.
 	Status *peerpb.ReplicationStatus
 
+	table      *Table
 	receivedAt time.Time
 	// fenceRequestedAt is when Status.FenceTerm took its value.
 	fenceRequestedAt time.Time
@@ -40,13 +43,23 @@ func (p *Peer) GetRoundTrip() time.Duration {
 }
 
 // GetSilence returns the age of Status.
-func (p *Peer) GetSilence() time.Duration { return time.Since(p.receivedAt) }
+func (p *Peer) GetSilence() time.Duration { return p.table.now.Sub(p.receivedAt) }
 
 // GetFenceAge returns for how long the peer has requested its fence term.
-func (p *Peer) GetFenceAge() time.Duration { return time.Since(p.fenceRequestedAt) }
+func (p *Peer) GetFenceAge() time.Duration { return p.table.now.Sub(p.fenceRequestedAt) }
 
 // ClaimsLeadership reports whether the peer names itself as the leader.
 func (p *Peer) ClaimsLeadership() bool { return p.Status.GetLeaderId() == p.Status.GetRaftId() }
 
 // IsReplyDue reports whether either side has restarted, so that the peer waits for an echo.
 func (p *Peer) IsReplyDue() bool { return p.isReplyDue }
+
+// GetGeneration returns the generation of the peer's data.
+func (p *Peer) GetGeneration() membership.Generation {
+	return membership.GetGeneration(p.Status.GetMembership())
+}
+
+// CompareLog orders peers by their generation and the end of their log.
+func (p *Peer) CompareLog(other *Peer) int {
+	return cmp.Or(p.GetGeneration().Compare(other.GetGeneration()), p.GetLast().Compare(other.GetLast()))
+}

@@ -1,10 +1,10 @@
 // Package peertable keeps the statuses that the replicas of a group exchange beside Raft. A status maps an
 // authenticated identity to a Raft ID, measures the round trip, and carries the facts that elections,
-// recovery and bootstrap decide on.
+// recovery and bootstrap decide on. It reads no clock: its owner calls SetTime.
 //
 // Invariants:
 //   - A peer is live only if its status echoes this replica's incarnation. That status was built after
-//     this replica started, so a delayed message never passes for a witness of a restart.
+//     this replica started, so a delayed message never passes for an answer to a restart.
 //   - A status never replaces a later one of the same process.
 //   - A foreign peer, whose data belongs to another generation of the group, takes no part in Raft. Only
 //     the methods that say so return it.
@@ -28,30 +28,36 @@ const Timeout = time.Second
 
 // Table belongs to one incarnation of a replica. It is not safe for concurrent use.
 type Table struct {
-	incarnation uint64
-	startedAt   time.Time
-	isConnected func(network.Identity) bool
-	peers       map[network.Identity]*Peer
+	incarnation    uint64
+	startedAt, now time.Time
+	isConnected    func(network.Identity) bool
+	peers          map[network.Identity]*Peer
 	// lost holds the identities that this node's operator has declared lost.
 	lost map[network.Identity]bool
 }
 
 // New returns an empty table. incarnation is random.
-func New(incarnation uint64, isConnected func(network.Identity) bool) *Table {
+func New(incarnation uint64, now time.Time, isConnected func(network.Identity) bool) *Table {
 	return &Table{
-		incarnation: incarnation, startedAt: time.Now(), isConnected: isConnected,
+		incarnation: incarnation, startedAt: now, now: now, isConnected: isConnected,
 		peers: map[network.Identity]*Peer{}, lost: map[network.Identity]bool{},
 	}
 }
 
+// SetTime advances the time by which statuses age.
+func (t *Table) SetTime(now time.Time) { t.now = now }
+
+// IsConnected reports whether the node with identity is reachable, whether or not it runs a replica.
+func (t *Table) IsConnected(identity network.Identity) bool { return t.isConnected(identity) }
+
 // RecordStatus returns the updated peer and its previous status. It returns nil for a status that was overtaken.
 func (t *Table) RecordStatus(from network.Identity, status *peerpb.ReplicationStatus, isForeign bool) (*Peer, *peerpb.ReplicationStatus) {
-	p := cmp.Or(t.peers[from], &Peer{Identity: from})
+	p := cmp.Or(t.peers[from], &Peer{Identity: from, table: t})
 	previous := p.Status
 	if status.GetIncarnation() == previous.GetIncarnation() && status.GetSentAt() < previous.GetSentAt() {
 		return nil, nil
 	}
-	p.Status, p.receivedAt, p.isForeign = status, time.Now(), isForeign
+	p.Status, p.receivedAt, p.isForeign = status, t.now, isForeign
 	if status.GetIncarnation() != previous.GetIncarnation() || status.GetEchoIncarnation() != previous.GetEchoIncarnation() {
 		p.isReplyDue = true
 	}
@@ -59,7 +65,7 @@ func (t *Table) RecordStatus(from network.Identity, status *peerpb.ReplicationSt
 		p.fenceRequestedAt = p.receivedAt
 	}
 	if status.GetEchoIncarnation() == t.incarnation {
-		roundTrip := max(0, time.Since(t.startedAt)-time.Duration(status.GetEchoSentAt()))
+		roundTrip := max(0, t.now.Sub(t.startedAt)-time.Duration(status.GetEchoSentAt()))
 		p.roundTrips = append(p.roundTrips[max(0, len(p.roundTrips)-roundTripSampleCount+1):], roundTrip)
 	}
 	t.peers[from] = p
@@ -69,7 +75,7 @@ func (t *Table) RecordStatus(from network.Identity, status *peerpb.ReplicationSt
 
 // FillStatus adds the fields that the table owns to a status that is about to be sent.
 func (t *Table) FillStatus(to network.Identity, status *peerpb.ReplicationStatus) {
-	status.Incarnation, status.SentAt = t.incarnation, int64(time.Since(t.startedAt))
+	status.Incarnation, status.SentAt = t.incarnation, int64(t.now.Sub(t.startedAt))
 	for identity := range t.lost {
 		status.Lost = append(status.Lost, identity[:])
 	}

@@ -1,224 +1,192 @@
 package recovery
 
 import (
-	"cmp"
-	"time"
+	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// RestartReason says why a replica must stop, and what happens to its files before the next one starts.
+type RestartReason string
+
+// The reasons. The first two are labels of a metric.
 const (
-	// fenceDelay is how long a replica waits for a missing voter, which may be the leader, before it fences.
-	fenceDelay = 300 * time.Millisecond
-	// leaderFenceDelay is how long a leader lets a replica try admission with a leader, which needs no election.
-	leaderFenceDelay = 500 * time.Millisecond
-	// majorityFenceDelay is how long a replica waits for further voters before it relies on a bare majority and its external witness.
-	majorityFenceDelay = time.Second
-	// floorTimeout is how long such a replica waits for a candidate that reaches its floor.
-	floorTimeout = time.Second
-	// unrecordedTermCount exceeds the elections that a group can hold while it is cut off from its external witness.
-	unrecordedTermCount = 1 << 24
+	// RejoinRemoved and RejoinRolledBack keep the files, under a new Raft ID.
+	RejoinRemoved    RestartReason = "removed"
+	RejoinRolledBack RestartReason = "rolled_back"
+	// RejoinDiverged gives up the files, and is counted as damage.
+	RejoinDiverged RestartReason = "diverged"
+	// RejoinSuperseded sets the files aside for the generation of Decision.Leader.
+	RejoinSuperseded RestartReason = "superseded"
+	// RestartWithSupersededFiles undoes RejoinSuperseded.
+	RestartWithSupersededFiles RestartReason = "generation_lost"
+	// RestartInNewGeneration changes no file. It ends a leadership and the reads, and an empty replica forgets its obsolete peers.
+	RestartInNewGeneration RestartReason = "new_generation"
 )
 
-// RejoinReason says why a replica must give up its Raft ID. It is a metric's label.
-type RejoinReason string
-
-// The reasons.
-const (
-	RejoinRemoved    RejoinReason = "removed"
-	RejoinRolledBack RejoinReason = "rolled_back"
-	// RejoinDiverged also gives up the replica's files, and is counted as damage.
-	RejoinDiverged RejoinReason = "diverged"
-)
-
-// Decision is what the replica does after a step, before it passes any further message to Raft.
+// Decision is what the replica does after an event, before it passes any further message to Raft.
 type Decision struct {
 	// Term is the term to advance to. It may be the replica's own or a lower one.
 	Term uint64
-	// Rejoin, unless empty, ends the replica, which returns as a learner under a new Raft ID.
-	Rejoin RejoinReason
+	// Restart, unless empty, ends the replica.
+	Restart RestartReason
+	Leader  *SupersedingLeader
+}
+
+// SupersedingLeader is the leader for which this process sets the files of ReplacedGeneration aside.
+type SupersedingLeader struct {
+	Identity                       network.Identity
+	Generation, ReplacedGeneration membership.Generation
 }
 
 // Machine is the recovery state of one start of a replica. It is not safe for concurrent use.
 type Machine struct {
-	isAdmitted, isVerified bool
-	floor                  raftlog.Position
-	minVoteTerm            uint64
-	// fenceTerm is fixed by the first sufficient set of witnesses. If it followed their horizons,
-	// it would rise each time that they advanced to it.
-	fenceTerm          uint64
-	requestedFenceTerm uint64
-	reachedFenceTerm   uint64
-	catchUpIndex       uint64
-	// floorDeadline is the uptime from which an external witness replaces the floor, or 0.
-	floorDeadline time.Duration
+	admission
+	// witnessedGeneration is the witness's as of the last FollowWitness.
+	witnessedGeneration membership.Generation
+	supersededBy        *SupersedingLeader
+	isCaughtUp          bool
 }
 
-// NewMachine returns a waiting machine. With isTrusted, for a Raft ID that is new or has been verified
-// in this process and so has forgotten nothing, it returns a verified one.
-func NewMachine(isTrusted bool) *Machine {
-	return &Machine{isAdmitted: isTrusted, isVerified: isTrusted}
+// NewMachine returns a waiting machine. With isTrusted, for a Raft ID that is new or has been verified in this
+// process and so has forgotten nothing, it returns a verified one. supersededBy is that of the last RejoinSuperseded, or nil.
+func NewMachine(view *View, isTrusted bool, supersededBy *SupersedingLeader) *Machine {
+	return &Machine{admission: *newAdmission(isTrusted), witnessedGeneration: view.Record.Generation, supersededBy: supersededBy}
 }
 
-// IsAdmitted reports whether Raft may see messages.
-func (m *Machine) IsAdmitted() bool { return m.isAdmitted }
-
-// IsVerified reports whether the log holds every committed entry that the replica has acknowledged.
-func (m *Machine) IsVerified() bool { return m.isVerified }
-
-// GetRequestedFenceTerm returns the term to which the replica asks its peers to advance, or 0.
-func (m *Machine) GetRequestedFenceTerm() uint64 { return m.requestedFenceTerm }
-
-// GetReachedFenceTerm returns the fence once enough witnesses have reached it, or 0. An external witness must record it.
-func (m *Machine) GetReachedFenceTerm() uint64 { return m.reachedFenceTerm }
-
-// MayVote reports whether Raft may see the request of a candidate for term whose log ends at last.
-func (m *Machine) MayVote(term uint64, last raftlog.Position) bool {
-	return m.isAdmitted && term >= m.minVoteTerm && (m.isVerified || last.Compare(m.floor) >= 0)
+// FollowWitness follows each update of view.Record.
+func (m *Machine) FollowWitness(view *View) (decision Decision) {
+	record, previous := view.Record, m.witnessedGeneration
+	m.witnessedGeneration = record.Generation
+	switch {
+	case record.Generation != previous && view.getNewestGeneration().Compare(record.Generation) < 0:
+		return Decision{Restart: RestartInNewGeneration}
+	case !m.isVerified && record.provesRollback(view.Self, view.Members.GetGeneration(), view.Last):
+		return Decision{Restart: RejoinRolledBack}
+	case view.IsLeader() && !view.mayLead(view.Last):
+		decision.Term = max(view.Term+1, record.Committed.Term)
+	}
+	if record.Generation == view.Members.GetGeneration() {
+		// Nothing that a leader commits below the fence can be confirmed.
+		decision.Term = max(decision.Term, record.FenceTerm)
+	}
+	return decision
 }
 
-// HasCaughtUp reports whether appliedIndex covers the first commit index that a leader reported.
-func (m *Machine) HasCaughtUp(appliedIndex uint64) bool {
-	return m.catchUpIndex != 0 && appliedIndex >= m.catchUpIndex
+// CheckFiles compares the replica's files with the peers' statuses. It precedes Step.
+func (m *Machine) CheckFiles(view *View) Decision {
+	// A wrong clock can give a forgotten history the higher terms, with which this replica would win the next election.
+	if view.Roster.HasQuorum(func(voter network.Identity) bool { return view.HasDiverged(view.Peers.FindByIdentity(voter)) }) {
+		return Decision{Restart: RejoinDiverged}
+	}
+	// Until the replica has received data, the files that it has set aside may be the newest that exist.
+	if m.supersededBy != nil && view.Members.GetCurrent() == nil && view.Last.Index == 0 && m.supersededBy.isGenerationLost(view) {
+		return Decision{Restart: RestartWithSupersededFiles}
+	}
+	return Decision{}
 }
 
-// Step advances the machine.
-func (m *Machine) Step(view View) Decision {
-	m.requestedFenceTerm = 0
-	term := view.Term
-	if !m.isVerified && !view.HasLeader && len(view.Memberships) > 0 {
-		witnesses := view.listWitnesses()
-		admissionTerm := m.admitWithLeader(&view, witnesses)
-		if admissionTerm == 0 {
-			admissionTerm = m.admitWithFence(&view, witnesses)
-		} else if !view.External.IsRequired() && view.Last.Term > admissionTerm {
-			m.isAdmitted = false
-			return Decision{Term: term, Rejoin: RejoinDiverged}
-		}
-		term = max(term, admissionTerm)
-	}
-	if m.isAdmitted {
-		if reason := m.readLeaderReports(view.Peers, term); reason != "" {
-			m.isAdmitted, m.isVerified = false, false
-			return Decision{Term: term, Rejoin: reason}
-		}
-		if view.Last.Compare(m.floor) >= 0 {
-			m.isVerified, m.requestedFenceTerm = true, 0
-		}
-	}
-	if view.IsLeader && view.External != nil && view.External.IsOptional && term < view.External.Term {
-		// Restored voters have elected this leader before they could read the witness. A voter with the forgotten log would win the next election.
-		term = view.computeFenceTerm(view.Horizon)
-	}
-	return Decision{Term: max(term, m.selectFenceTerm(&view))}
+func (l *SupersedingLeader) isGenerationLost(view *View) bool {
+	isStatusDue := view.Now.Sub(view.StartedAt) < peertable.Timeout && !view.Peers.IsRunning(l.Identity) && view.Peers.IsConnected(l.Identity)
+	return !isStatusDue && !slices.ContainsFunc(view.Peers.ListRunning(), func(p *peertable.Peer) bool {
+		return p.GetGeneration() == l.Generation || p.GetGeneration().Compare(l.ReplacedGeneration) > 0
+	})
 }
 
-// admitWithLeader returns the term of the leader that has admitted the replica in this step, or 0.
-func (m *Machine) admitWithLeader(view *View, witnesses []Peer) uint64 {
-	if m.isAdmitted {
-		return 0
+// Step advances the admission of a replica that is not fenced, after a tick or new statuses.
+func (m *Machine) Step(view *View) Decision { return m.step(newAdmissionView(view)) }
+
+// IsForeign reports whether a peer that has applied other, which may be nil, has another history than this replica may join.
+func (v *View) IsForeign(other *peerpb.ReplicationMembership) bool {
+	if v.Members.GetCurrent() == nil {
+		return v.Record.supersedes(other)
 	}
-	for _, leader := range witnesses {
-		isInTerm := func(peer Peer) bool {
-			return peer.IsVerified && peer.Term == leader.Term && peer.Horizon == leader.Term
-		}
-		if leader.Leader != nil && isInTerm(leader) && view.intersectsEveryMajority(filterPeers(witnesses, isInTerm)) {
-			m.isAdmitted, m.floor, m.minVoteTerm = true, leader.Last, leader.Term+1
-			return leader.Term
-		}
-	}
-	return 0
+	return other != nil && other.GetGroupId() != v.Members.GetGeneration().GroupID
 }
 
-// admitWithFence returns the fence once enough witnesses have reached it, or 0.
-func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
-	hasAllAnswers := view.hasAllAnswers()
-	needsNoExternal := func(subset []Peer) bool {
-		return hasAllAnswers && len(subset) == len(witnesses) || view.intersectsEveryMajority(subset)
+// HandleForeignPeer lets only a leader end this replica, so a stray disk with a high generation cannot take its files.
+func (m *Machine) HandleForeignPeer(view *View, p *peertable.Peer) Decision {
+	own, other := view.Members.GetGeneration(), p.GetGeneration()
+	isSuperseding := other.Compare(own) > 0 || other.Compare(own) < 0 && view.hasRestoredMajority(other)
+	if !isSuperseding || !p.ClaimsLeadership() || view.Record.IsPending || view.Record.supersedes(p.Status.GetMembership()) {
+		return Decision{}
 	}
-	mayRelyOnExternal := func(subset []Peer) bool {
-		return view.External != nil && view.External.CoversEveryAnswer && view.Uptime >= majorityFenceDelay &&
-			view.intersectsLaterMajorities(subset)
-	}
-	isSufficient := func(subset []Peer) bool {
-		return needsNoExternal(subset) || mayRelyOnExternal(subset) && view.completesMajority(subset)
-	}
-	if !isSufficient(witnesses) {
-		return 0
-	}
-	if m.fenceTerm == 0 {
-		horizon := view.Horizon
-		for _, witness := range witnesses {
-			horizon = max(horizon, witness.Horizon)
-		}
-		m.fenceTerm = view.computeFenceTerm(horizon)
-	}
-	if !hasAllAnswers && view.Uptime < fenceDelay {
-		return 0
-	}
-	m.requestedFenceTerm = m.fenceTerm
-	fenced := filterPeers(witnesses, func(peer Peer) bool { return peer.DurableTerm >= m.fenceTerm })
-	if !isSufficient(fenced) {
-		return 0
-	}
-	if m.reachedFenceTerm = m.fenceTerm; view.External.IsRequired() && view.External.RecordedFenceTerm != m.fenceTerm {
-		return 0
-	}
-	// The floor is recomputed until the replica is verified, because the only holder of an
-	// uncommitted tail may fail, and nobody could then reach the old floor.
-	m.floor = raftlog.Position{}
-	// For the same reason a witness with a stalled disk counts as down, if enough others are left.
-	isWorking := func(peer Peer) bool { return !peer.IsDiskStalled }
-	if working := filterPeers(witnesses, isWorking); len(working) < len(witnesses) && view.intersectsEveryMajority(filterPeers(fenced, isWorking)) {
-		witnesses, hasAllAnswers = working, false
-	}
-	// So does one that reaches too few voters, which only time shows. The external witness has every entry that matters.
-	m.floorDeadline = cmp.Or(m.floorDeadline, view.Uptime+floorTimeout)
-	if mayRelyOnExternal(fenced) && view.Uptime >= m.floorDeadline {
-		witnesses = nil
-	}
-	for _, witness := range witnesses {
-		// A witness that does not know of its promotion cannot campaign, so its log could block every
-		// election. With all answers in, another witness has each committed entry too.
-		if (!hasAllAnswers || witness.KnowsPromotion) && witness.Last.Compare(m.floor) > 0 {
-			m.floor = witness.Last
-		}
-	}
-	m.isAdmitted, m.minVoteTerm = true, m.fenceTerm
-	return m.fenceTerm
+	return Decision{Restart: RejoinSuperseded, Leader: &SupersedingLeader{Identity: p.Identity, Generation: other, ReplacedGeneration: own}}
 }
 
-// readLeaderReports records the catch-up index, and returns why a leader cannot use this Raft ID, or "".
-func (m *Machine) readLeaderReports(peers []Peer, term uint64) RejoinReason {
-	for _, peer := range peers {
-		switch report := peer.Leader; {
-		case report == nil:
-		case report.IsRemoved && !m.isVerified:
-			// The terms do not matter here: no leader contacts a removed replica, whose term may
-			// therefore stay above the leader's for good.
-			return RejoinRemoved
-		case peer.Term < term:
-		case report.IsMatchMissing:
-			return RejoinRolledBack
-		case m.catchUpIndex == 0:
-			m.catchUpIndex = report.CommitIndex
-		}
-	}
-	return ""
+// hasRestoredMajority reports whether a majority of the voters has returned to an earlier generation, so that this replica's can elect
+// no leader again. Only an optional witness lets such a majority go on, and it has supplied all that the later generation acknowledged.
+func (v *View) hasRestoredMajority(earlier membership.Generation) bool {
+	return v.Witness.Optional != nil && !v.HasLeader() && v.Roster.HasQuorum(func(voter network.Identity) bool {
+		p := v.Peers.FindForeign(voter)
+		return v.Peers.IsLive(p) && p.GetGeneration() == earlier
+	})
 }
 
-// selectFenceTerm returns the highest fence to which the replica advances. While a leader exists only
-// that leader does so, and late, so that an ordinary restart causes no election.
-func (m *Machine) selectFenceTerm(view *View) uint64 {
-	term, hasLeader := m.requestedFenceTerm, view.HasLeader
-	for _, peer := range view.Peers {
-		hasLeader = hasLeader || peer.ClaimsLeadership
-		if !view.IsLeader || peer.FenceAge >= leaderFenceDelay {
-			term = max(term, peer.FenceTerm)
+// FilterMessage reports whether Raft may see message, which it may modify.
+func (m *Machine) FilterMessage(view *View, message *raftpb.Message) (isAllowed bool, decision Decision) {
+	if !m.isAdmitted || view.IsFenced() {
+		return false, decision
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		if view.isDivergedAppend(message) {
+			return false, Decision{Restart: RejoinDiverged}
+		}
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		last := raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		return m.mayVote(message.GetTerm(), last) && view.mayLead(last), decision
+	case raftpb.MsgHeartbeat:
+		// Raft commits a heartbeat's index unchecked, and panics if the log is
+		// shorter. An entry of the leader's term proves that the logs match.
+		if !view.Log.HasEntry(message.GetCommit(), message.GetTerm()) {
+			message.Commit = nil
 		}
 	}
-	if hasLeader && !view.IsLeader {
-		return 0
+	return true, decision
+}
+
+// MayCampaign reports whether it is safe for the replica to lead.
+func (m *Machine) MayCampaign(view *View) bool {
+	return m.isVerified && view.Members.IsVoter(view.RaftID) && view.mayLead(view.Last)
+}
+
+// IsCaughtUp reports whether the state has included everything that was committed at the start, as of the last UpdateCaughtUp.
+func (m *Machine) IsCaughtUp() bool { return m.isCaughtUp }
+
+// UpdateCaughtUp follows every event.
+func (m *Machine) UpdateCaughtUp(view *View) {
+	if !m.isCaughtUp && m.isVerified && membership.FindReplica(view.Applied.GetMembership(), view.RaftID) != nil {
+		m.isCaughtUp = view.IsLeaderReady() || m.hasCaughtUp(view.Applied.GetIndex())
 	}
-	return term
+}
+
+// WaitingForLeader is one result of DescribeWaiting.
+const WaitingForLeader = "waiting for a leader"
+
+// DescribeWaiting returns why the replica is not caught up, or "".
+func (m *Machine) DescribeWaiting(view *View) string {
+	switch {
+	case m.isCaughtUp:
+		return ""
+	case view.Record.IsPending:
+		return "waiting for a majority of the registry to name the current generation"
+	case view.IsFenced():
+		return "this disk is from before a recovery; waiting for a leader of the current generation"
+	case view.Members.GetNewest() == nil:
+		return "waiting for a peer that has the group's data, or for a bootstrap with every initial member up"
+	case !m.isAdmitted && m.reachedFenceTerm != 0 && m.reachedFenceTerm != view.Record.RecordedFenceTerm:
+		return "waiting for a majority of the registry to record the restart of the group"
+	case !m.isAdmitted:
+		return "waiting for enough voters to confirm that this disk is current; start them or declare them lost"
+	case !view.HasLeader():
+		return WaitingForLeader
+	}
+	return "catching up from the leader"
 }

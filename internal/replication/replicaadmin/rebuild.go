@@ -28,7 +28,7 @@ var errReplicaReplaced = errors.New("this node's replica was replaced during the
 type ClaimFunc func(firstOpen network.Round) (witness.Grant, error)
 
 // checkRebuild refuses a rebuild that is unnecessary, or that would lose more than it has to.
-func (s *recoveryService) checkRebuild(survey replication.Survey, ignoreUnreachable bool) error {
+func (s *recoveryService) checkRebuild(survey replication.ReplicaSetStatus, ignoreUnreachable bool) error {
 	switch {
 	case survey.HasLeader:
 		return errors.New("the group has a leader, so it needs no recovery")
@@ -43,7 +43,7 @@ func (s *recoveryService) checkRebuild(survey replication.Survey, ignoreUnreacha
 }
 
 // checkSource refuses to rebuild from this replica unless it isNewest among enough members.
-func (s *recoveryService) checkSource(survey replication.Survey, ignoreUnreachable, isNewest bool) error {
+func (s *recoveryService) checkSource(survey replication.ReplicaSetStatus, ignoreUnreachable, isNewest bool) error {
 	switch {
 	case !survey.HasDesiredMajority:
 		return fmt.Errorf("fewer than a majority of the voters run; start %s, if necessary with an empty data directory",
@@ -60,20 +60,20 @@ func (s *recoveryService) checkSource(survey replication.Survey, ignoreUnreachab
 	return nil
 }
 
-func (s *recoveryService) newUnreachableError(survey replication.Survey) error {
+func (s *recoveryService) newUnreachableError(survey replication.ReplicaSetStatus) error {
 	return fmt.Errorf("no answer from %s, which may hold newer data; start them, or pass --ignore-unreachable",
 		s.formatNames(survey.Unreachable...))
 }
 
 // describePending names the members that run without reporting a replica.
-func (s *recoveryService) describePending(survey replication.Survey) string {
+func (s *recoveryService) describePending(survey replication.ReplicaSetStatus) string {
 	isDown := func(member network.Identity) bool { return !s.runtime.Mesh.IsConnected(member) }
 	return fmt.Sprintf("wait for %s, which may hold newer data and is starting or repairing its replica; its /readyz says what it needs, and stopping it ends this wait",
 		s.formatNames(slices.DeleteFunc(slices.Clone(survey.Unreachable), isDown)...))
 }
 
 // checkSameReplica refuses to apply commands that were prepared from the replica of one survey to another replica.
-func checkSameReplica(prepared, current replication.Survey) error {
+func checkSameReplica(prepared, current replication.ReplicaSetStatus) error {
 	if current.Replica != prepared.Replica {
 		return errReplicaReplaced
 	}
@@ -81,8 +81,8 @@ func checkSameReplica(prepared, current replication.Survey) error {
 }
 
 // newClaimedCheck returns the check of the surveys that follow a claim, for commands that were prepared at the survey prepared.
-func (s *recoveryService) newClaimedCheck(prepared replication.Survey, ignoreUnreachable bool) func(replication.Survey) error {
-	return func(latest replication.Survey) error {
+func (s *recoveryService) newClaimedCheck(prepared replication.ReplicaSetStatus, ignoreUnreachable bool) func(replication.ReplicaSetStatus) error {
+	return func(latest replication.ReplicaSetStatus) error {
 		// The claim puts the witness ahead of every log, so latest also expects removed nodes that prepared has ruled out.
 		latest.Unreachable = slices.DeleteFunc(slices.Clone(latest.Unreachable), func(member network.Identity) bool {
 			return !latest.IsPending && slices.Contains(latest.UnreachableRemoved, member) && !slices.Contains(prepared.Reachable, member)
@@ -92,9 +92,9 @@ func (s *recoveryService) newClaimedCheck(prepared replication.Survey, ignoreUnr
 }
 
 // waitForSurvey waits for the statuses of the connected members, so that no running one is called unreachable.
-func (s *recoveryService) waitForSurvey(ctx context.Context) (replication.Survey, error) {
+func (s *recoveryService) waitForSurvey(ctx context.Context) (replication.ReplicaSetStatus, error) {
 	for deadline := time.Now().Add(resurveyTimeout); ; {
-		survey, err := s.group.SurveyReplicas(ctx)
+		survey, err := s.group.GetReplicaSetStatus(ctx)
 		if err == nil && !survey.IsPending || time.Now().After(deadline) || !wakeup.Sleep(ctx, resurveyInterval) {
 			return survey, err
 		}
@@ -122,7 +122,7 @@ func (s *recoveryService) rebuildGroup(
 	}
 	// The preparation can take long, so the survey is checked before it and again after it.
 	survey, err := s.waitForSurvey(ctx)
-	check := func(latest replication.Survey) error {
+	check := func(latest replication.ReplicaSetStatus) error {
 		survivingEntryCount = latest.NewestIndex
 		return cmp.Or(s.checkRebuild(latest, request.GetIgnoreUnreachable()), checkSameReplica(survey, latest))
 	}
@@ -166,7 +166,7 @@ func (s *recoveryService) rebuildGroup(
 
 // rebuildClaimed surveys the members once more, because a generation may have acknowledged bids until the claim.
 func (s *recoveryService) rebuildClaimed(
-	ctx context.Context, claim witness.Claim, commands [][]byte, check func(replication.Survey) error,
+	ctx context.Context, claim witness.Claim, commands [][]byte, check func(replication.ReplicaSetStatus) error,
 ) error {
 	s.group.RestartReplica()
 	for deadline := time.Now().Add(resurveyTimeout); wakeup.Sleep(ctx, pollInterval); {

@@ -123,11 +123,11 @@ func (s *recoveryService) monitorLoss(ctx context.Context) error {
 	return nil
 }
 
-func (s *recoveryService) surveyLoss(ctx context.Context) (survey replication.Survey, problem string) {
+func (s *recoveryService) surveyLoss(ctx context.Context) (survey replication.ReplicaSetStatus, problem string) {
 	if s.group.GetStatus().Leader != (network.Identity{}) {
 		return survey, ""
 	}
-	survey, err := s.group.SurveyReplicas(ctx)
+	survey, err := s.group.GetReplicaSetStatus(ctx)
 	if err != nil {
 		return survey, ""
 	}
@@ -135,7 +135,7 @@ func (s *recoveryService) surveyLoss(ctx context.Context) (survey replication.Su
 }
 
 // describeLoss returns "" unless a majority of the voters lacks committed data, or is partly wiped and partly down.
-func (s *recoveryService) describeLoss(survey replication.Survey) string {
+func (s *recoveryService) describeLoss(survey replication.ReplicaSetStatus) string {
 	var situation string
 	target := "one " + string(s.runtime.Role)
 	switch {

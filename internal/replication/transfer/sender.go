@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
-	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -35,15 +34,6 @@ func getCursor(applied *peerpb.ReplicationAppliedState) *snapshotCursor {
 	return &snapshotCursor{
 		GroupId: applied.GetMembership().GetGroupId(), HasAllKeys: true,
 		SourceIndex: applied.GetIndex(), SourceTerm: applied.GetTerm(),
-	}
-}
-
-// NewSnapshot describes a state to Raft.
-func NewSnapshot(applied *peerpb.ReplicationAppliedState) *raftpb.Snapshot {
-	return &raftpb.Snapshot{
-		Data: peerpb.MustMarshal(applied),
-		Metadata: &raftpb.SnapshotMetadata{Index: new(applied.GetIndex()), Term: new(applied.GetTerm()),
-			ConfState: membership.NewConfState(applied.GetMembership())},
 	}
 }
 
