@@ -50,9 +50,6 @@ var (
 	ErrSalvageStarted = transfer.ErrSalvageStarted
 )
 
-// NewGeneration is membership.NewGeneration.
-func NewGeneration(previousNumber uint64) Generation { return membership.NewGeneration(previousNumber) }
-
 // NewKeySpan is transfer.NewKeySpan.
 func NewKeySpan(key []byte) KeySpan { return transfer.NewKeySpan(key) }
 

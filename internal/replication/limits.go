@@ -40,7 +40,7 @@ type limits struct {
 	snapshotChunkSize int
 	// While commits are fast, a smaller command travels in the appends: its bytes cost less than a message to each follower.
 	minRelayedSize int
-	// minUncommittedBytes may enter the log however slow it is (gate.go).
+	// minUncommittedBytes may enter the log however slow it is (core/gate.go).
 	minUncommittedBytes int
 }
 

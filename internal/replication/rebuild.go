@@ -3,11 +3,18 @@ package replication
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 )
+
+// NewGeneration returns a generation above previousNumber. The clock also orders it
+// after earlier ones of which no reachable node knows.
+func NewGeneration(previousNumber uint64) Generation {
+	return Generation{Number: max(previousNumber+1, uint64(time.Now().UnixMilli())), GroupID: membership.NewRandomID()}
+}
 
 // GetGeneration returns the generation of the applied state.
 func (g *Group) GetGeneration() Generation {

@@ -19,7 +19,7 @@ const (
 	FirstFormat = 1
 	// MinPeerFormat is supported by every version that can connect, so its activation waits for no absent member.
 	MinPeerFormat = 2
-	// ConfirmingFormat changes no stored data. It shows that no member, even an absent one, answers without its external witness.
+	// ConfirmingFormat changes no stored data. It shows that no member, even an absent one, answers without its witness.
 	ConfirmingFormat = 4
 )
 

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
@@ -17,12 +16,6 @@ func (g Generation) Compare(other Generation) int {
 		return cmp.Compare(g.Number, other.Number)
 	}
 	return cmp.Compare(g.GroupID, other.GroupID)
-}
-
-// NewGeneration returns a generation above previousNumber. The clock also orders it
-// after earlier ones of which no reachable node knows.
-func NewGeneration(previousNumber uint64) Generation {
-	return Generation{Number: max(previousNumber+1, uint64(time.Now().UnixMilli())), GroupID: NewRandomID()}
 }
 
 // GetGeneration returns the zero Generation for a nil membership.

@@ -11,7 +11,7 @@ const (
 	clockSpreadMicroseconds = 1 << 16
 )
 
-// countSkippedTerms returns how far above horizon a group without an external witness puts a fence at the time now.
+// countSkippedTerms returns how far above horizon a group without a required witness puts a fence at the time now.
 // With correct clocks, the fence exceeds every term of a forgotten history. With others, it very likely differs from them.
 func countSkippedTerms(horizon uint64, now time.Time) uint64 {
 	clock, horizonClock := uint64(min(max(now.UnixMicro(), 0), maxClockMicroseconds)), horizon/clockTermStride

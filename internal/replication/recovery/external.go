@@ -1,6 +1,6 @@
 package recovery
 
-// IsExternalFenceBetween reports whether a fence that an external witness has recorded may lie between two terms.
+// IsExternalFenceBetween reports whether a fence that a required witness has recorded may lie between two terms.
 func IsExternalFenceBetween(lowerTerm, higherTerm uint64) bool {
 	// The replica that chose the fence may have forgotten some of the terms up to lowerTerm.
 	return higherTerm > lowerTerm+unrecordedTermCount/2

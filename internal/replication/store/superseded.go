@@ -10,7 +10,7 @@ import (
 )
 
 // A replica of an older generation moves its files to pendingSupersededName, and starts empty. Until it has received
-// data, those files may be the newest that exist, and a survey must see them. So they become current again if no running
+// data, those files may be the newest that exist, and a recovery must see them. So they become current again if no running
 // peer has a newer generation, and at every start of the process. Afterwards they get a name that is never read.
 
 const (
