@@ -312,7 +312,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Waiting checks took every connection of a browser](bugs/long-polls-take-every-connection.md)
 - [One marked distant round made every lookup inconclusive](bugs/lookups-below-a-distant-mark.md)
 - [Inclusion lookups kept a large round from opening](bugs/lookups-evict-a-large-round.md)
-- [A lying peer can make a node serve a lost assignment](bugs/lost-assignment-from-a-lying-peer.md)
+- [A lying peer could make a node serve a lost assignment](bugs/lost-assignment-from-a-lying-peer.md)
 - [One lost block of format 1 cost all earlier rounds](bugs/lost-block-of-format-1.md)
 - [After a recovery of the registry, a wiped keyper sat out the restored epochs](bugs/lost-boards.md)
 - [One lost release of an erased epoch froze the key](bugs/lost-release-stops-erasure.md)

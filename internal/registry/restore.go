@@ -80,6 +80,9 @@ func (s *server) importPublished(ctx context.Context) error {
 		if len(update.GetEntries()) == 0 && entryCount < s.follower.GetEntryCount() {
 			return fmt.Errorf("assignment %d has not been fetched yet", entryCount)
 		}
+		if err := s.follower.CompareWithKeypers(ctx, update.GetEntries()); err != nil {
+			return err
+		}
 	}
 	return s.propose(ctx, newRestoreCommand(&peerpb.RegistryRestore{Published: update}))
 }

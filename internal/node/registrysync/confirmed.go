@@ -138,6 +138,11 @@ func (c ConfirmedSchedule) GetScheduledRange() (first, last network.Round) {
 func (c ConfirmedSchedule) ReadEntries(first uint64) []*peerpb.ScheduleEntry {
 	count := max(c.GetEntryCount(), first) - first
 	entries := c.follower.ReadEntries(first)
+	for offset, entry := range entries {
+		if c.follower.store.relayed.contains(readAssignment(entry.GetAssignment())) {
+			count = min(count, uint64(offset))
+		}
+	}
 	return entries[:min(uint64(len(entries)), count)]
 }
 
@@ -147,11 +152,22 @@ func (c ConfirmedSchedule) isUnconfirmed(round network.Round) bool {
 	return round > f.GetConfirmedMark().LastRound && round <= last && round > f.getReleasedThrough()
 }
 
+// checkCompared fails for a relayed entry, which can lie below the confirmed mark after a backfill or a repair. entry may be nil.
+func (c ConfirmedSchedule) checkCompared(entry *network.ScheduleEntry) error {
+	if entry != nil && c.follower.store.relayed.contains(entry.Assignment.Assignment) {
+		return fmt.Errorf("%w: this node has not compared assignment %d with the registry's", ErrEntryUnavailable, entry.Assignment.Index)
+	}
+	return nil
+}
+
 // GetEntry returns ErrUnconfirmed for a round whose assignment is only signed.
 func (c ConfirmedSchedule) GetEntry(round network.Round) (*network.ScheduleEntry, error) {
 	entry, err := c.follower.GetEntry(round)
 	if c.isUnconfirmed(round) {
 		return nil, fmt.Errorf("assignment of round %d: %w", round, ErrUnconfirmed)
+	}
+	if err := c.checkCompared(entry); err != nil {
+		return nil, err
 	}
 	return entry, err
 }
@@ -160,6 +176,12 @@ func (c ConfirmedSchedule) GetEntry(round network.Round) (*network.ScheduleEntry
 func (c ConfirmedSchedule) FetchEntry(ctx context.Context, round network.Round) (*network.ScheduleEntry, error) {
 	entry, err := c.follower.FetchEntry(ctx, round)
 	if err := c.waitForRound(ctx, round); err != nil {
+		return nil, err
+	}
+	if c.checkCompared(entry) != nil {
+		c.follower.waitForProgress(ctx, func() bool { return c.checkCompared(entry) == nil })
+	}
+	if err := c.checkCompared(entry); err != nil {
 		return nil, err
 	}
 	return entry, err

@@ -8,7 +8,6 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -41,7 +40,7 @@ func (f *Follower) findLastAssignment(entryCount uint64, mayReadDisk bool) (_ ne
 		return network.Assignment{}, false
 	}
 	message, err := f.store.readEntry(entryCount - 1)
-	return new(convert.Reader).ReadAssignment(message.GetAssignment()).Assignment, err == nil
+	return readAssignment(message.GetAssignment()), err == nil
 }
 
 // computeAssignmentHashes returns the two fields of a head for the last of entryCount assignments, or nil if the node lacks it.

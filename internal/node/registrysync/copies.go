@@ -71,7 +71,7 @@ func (f *Follower) storeCopy(ctx context.Context, request *peerpb.ScheduleCopyRe
 		if f.contradictsHead(head, true) {
 			err = errConflict
 		}
-		return isHeld || err != nil
+		return isHeld && !f.hasRelayedEntryBelow(head.GetEntryCount()) || err != nil
 	})
 	if !isDecided {
 		return fmt.Errorf("store roster version %d and %d assignments: %w", head.GetRosterVersion(), head.GetEntryCount(), ctx.Err())

@@ -99,7 +99,7 @@ func (f *Follower) fetchUpdate(
 			if err != nil {
 				return err
 			}
-			entries, err := f.importUpdate(update)
+			entries, err := f.importResponse(peer, update)
 			if isDone(entries) {
 				return nil
 			}
@@ -195,14 +195,7 @@ func (f *Follower) fetchEntries(ctx context.Context, first uint64) (fetched []*n
 		return slices.ContainsFunc(entries, func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == first })
 	}
 	if f.store.source != nil {
-		// After an error, the peers are asked below.
-		// The import compares this node's last entry first, so a log that a restore has superseded fills no gap.
-		messages, _ := f.store.source.ReadEntries(f.GetEntryCount()-1, 1)
-		if len(messages) > 0 {
-			requested, _ := f.store.source.ReadEntries(first, BatchEntryCount)
-			messages = append(messages, requested...)
-		}
-		if entries, _ := f.importUpdate(&peerpb.ScheduleUpdate{Entries: messages}); keep(entries) {
+		if entries, _ := f.importUpdate(f.readLog(first), false); keep(entries) {
 			return fetched
 		}
 	}

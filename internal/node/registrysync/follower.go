@@ -121,6 +121,7 @@ func New(config Config) (*Follower, error) {
 	config.Go("retirement check", f.runRetirementCheck)
 	config.Go("schedule fetch", f.runFetch)
 	config.Go("confirmed marks", f.marks.run)
+	config.Go("schedule comparison", f.runComparison)
 	config.Go("schedule lookup", f.runDemands)
 	config.Go("schedule store", f.runStore)
 	config.Go("schedule scrub", f.runScrub)

@@ -80,7 +80,20 @@ func (f *Follower) MarkConfirmed(head *peerpb.ScheduleHead) {
 	f.marks.raise(head.GetRosterVersion(), head.GetEntryCount())
 }
 
+// hasRelayedEntryBelow reports whether a match of the last of entryCount entries says nothing about the unconfirmed ones before it.
+func (f *Follower) hasRelayedEntryBelow(entryCount uint64) bool {
+	return f.store.relayed.containsIndexIn(f.GetConfirmedMark().EntryCount, entryCount)
+}
+
 func (m *marks) raise(rosterVersion, entryCount uint64) {
+	if m.follower.hasRelayedEntryBelow(entryCount) {
+		entryCount = 0
+	}
+	m.set(rosterVersion, entryCount)
+}
+
+// set never lowers the mark.
+func (m *marks) set(rosterVersion, entryCount uint64) {
 	f := m.follower
 	last, found := f.findLastAssignment(entryCount, true)
 	m.mutex.Lock()
@@ -143,7 +156,8 @@ func (m *marks) findLastAgreedRound() network.Round {
 	rounds := make([]network.Round, len(roster.Registries))
 	for index, member := range roster.Registries {
 		head := m.getHead(member.Identity)
-		if last, found := f.findLastAssignment(head.GetEntryCount(), false); found && !f.contradictsHead(head, false) {
+		last, found := f.findLastAssignment(head.GetEntryCount(), false)
+		if found && !f.contradictsHead(head, false) && !f.hasRelayedEntryBelow(head.GetEntryCount()) {
 			rounds[index] = last.LastRound
 		}
 	}

@@ -80,7 +80,7 @@ func (f *Follower) runRetirementCheck(ctx context.Context) error {
 		)
 		response, err := service.GetErasure(ctx, connect.NewRequest(f.addHashes(f.GetHead())))
 		if err == nil {
-			err = f.Import(response.Msg)
+			_, err = f.importUpdate(response.Msg, true)
 		}
 		if err != nil {
 			f.config.Log.Debug("fetch the latest erasure from a public listener", "node", member.Name, "error", err)

@@ -1,6 +1,7 @@
 package registrysync
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -37,18 +38,24 @@ func (f *Follower) planRollback() *peerpb.ScheduleFile {
 }
 
 // rollBackIfSuperseded returns node.ErrRestart after it has discarded something. Only the store's task may call it.
-func (f *Follower) rollBackIfSuperseded(uptime time.Duration) error {
+func (f *Follower) rollBackIfSuperseded(ctx context.Context, uptime time.Duration) error {
 	isTooEarly := f.config.Role == network.RoleRegistry && uptime < registryRollbackDelay
-	if isTooEarly || f.GetConfirmedMark().Covers(f.GetHead()) || !f.marks.isSuperseded() {
+	hasRefuted := f.store.relayed.containsFunc(func(_ network.Assignment, isRefuted bool) bool { return isRefuted })
+	if isTooEarly || !hasRefuted && (f.GetConfirmedMark().Covers(f.GetHead()) || !f.marks.isSuperseded()) {
 		return nil
 	}
 	state := f.planRollback()
-	if state == nil {
+	if state == nil && hasRefuted {
+		state = f.encodeState()
+	} else if state == nil {
 		return nil
 	}
 	f.config.Log.Warn("the registry has confirmed other assignments or rosters than this node's unconfirmed ones; discarding those",
 		"kept_assignment_count", state.GetStoredCount(), "kept_roster_version", len(state.GetRosterChanges()))
 	if err := f.store.writeFile(stateFileName, state); err != nil {
+		return err
+	}
+	if err := f.store.relayed.sync(ctx, f.store, true); err != nil {
 		return err
 	}
 	return fmt.Errorf("discard the unconfirmed schedule: %w", node.ErrRestart)

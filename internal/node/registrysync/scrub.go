@@ -7,7 +7,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -44,7 +43,7 @@ func (f *Follower) runScrub(ctx context.Context) error {
 // scrubEntry does not shorten the stored prefix, so the later entries stay readable while no peer supplies this one.
 func (f *Follower) scrubEntry(ctx context.Context, index uint64) (isIntact bool, err error) {
 	name := formatEntryFileName(index)
-	readErr := f.store.readFile(name, &peerpb.ScheduleEntry{})
+	_, readErr := f.store.readEntryFile(index)
 	if !datadir.IsLost(readErr) {
 		return readErr == nil, nil
 	}
@@ -58,5 +57,5 @@ func (f *Follower) scrubEntry(ctx context.Context, index uint64) (isIntact bool,
 	if position < 0 {
 		return false, nil
 	}
-	return true, f.store.writeFile(name, encodeEntry(available[position]))
+	return true, f.store.writeEntry(ctx, encodeEntry(available[position]))
 }

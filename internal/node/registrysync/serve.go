@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -65,6 +66,13 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 	if request.GetOmitRepeatedEpochs() {
 		omitRepeatedEpochs(update.GetEntries())
 	}
+	if request.GetOmitEpochs() {
+		for _, entry := range update.GetEntries() {
+			entry.Epoch = nil
+		}
+	}
+	// An entry is marked before it is published, so this is read last.
+	update.HasRelayedEntries = f.store.relayed.containsIndexIn(0, math.MaxUint64)
 	return proto.Marshal(update)
 }
 

@@ -55,6 +55,7 @@ type store struct {
 	// nextIndex follows the entry that findEntry read last.
 	nextIndex atomic.Uint64
 	cache     entrycache.Cache
+	relayed   *relayedSet
 }
 
 func formatEntryFileName(index uint64) string {
@@ -84,15 +85,32 @@ func (s *store) writeFile(name string, message proto.Message) error {
 	return s.config.Data.WriteFile(name, data)
 }
 
+func (s *store) writeEntry(ctx context.Context, entry *peerpb.ScheduleEntry) error {
+	if err := s.relayed.sync(ctx, s, false); err != nil {
+		return err
+	}
+	return s.writeFile(formatEntryFileName(entry.GetAssignment().GetIndex()), entry)
+}
+
+// readEntryFile reports a lost assignment as damage, so that it is replaced in the same way.
+func (s *store) readEntryFile(index uint64) (*peerpb.ScheduleEntry, error) {
+	entry, name := &peerpb.ScheduleEntry{}, formatEntryFileName(index)
+	err := s.readFile(name, entry)
+	if err == nil && s.relayed.lost[readAssignment(entry.GetAssignment())] {
+		err = fmt.Errorf("read %s: %w: the registry has replaced its assignment", name, datadir.ErrCorrupt)
+	}
+	return entry, err
+}
+
+// readEntry shortens the stored prefix if the file is lost.
 func (s *store) readEntry(index uint64) (*peerpb.ScheduleEntry, error) {
-	var entry peerpb.ScheduleEntry
-	err := s.readFile(formatEntryFileName(index), &entry)
+	entry, err := s.readEntryFile(index)
 	for count := s.storedCount.Load(); datadir.IsLost(err) && index < count; count = s.storedCount.Load() {
 		if s.storedCount.CompareAndSwap(count, index) {
 			s.logDamage(formatEntryFileName(index), err)
 		}
 	}
-	return &entry, err
+	return entry, err
 }
 
 func (s *store) logDamage(name string, err error) {
@@ -165,17 +183,23 @@ func (f *Follower) loadFiles() error {
 
 	if confirmed := file.GetConfirmed(); confirmed == nil {
 		f.store.trustedCount.Store(math.MaxUint64)
-		f.marks.raise(stored.RosterVersion, stored.EntryCount)
+		f.marks.set(stored.RosterVersion, stored.EntryCount)
 	} else {
 		f.store.trustedCount.Store(max(file.GetStoredCount(), confirmed.GetEntryCount()))
-		f.marks.raise(min(confirmed.GetRosterVersion(), stored.RosterVersion), min(confirmed.GetEntryCount(), stored.EntryCount))
+		f.marks.set(min(confirmed.GetRosterVersion(), stored.RosterVersion), min(confirmed.GetEntryCount(), stored.EntryCount))
 	}
+	// The node no longer holds those that it had not stored.
+	f.store.relayed.remove(f.store.relayed.listFrom(f.store.trustedCount.Load())...)
 	f.proposals, err = loadProposalCopies(f.store, f.GetChain)
 	return err
 }
 
-// readView reads the state file into file, and then entry 0 and the last stored entry.
+// readView reads the relayed assignments, the state file into file, and then entry 0 and the last stored entry.
 func (f *Follower) readView(loaded *view, file *peerpb.ScheduleFile) (err error) {
+	if f.store.relayed, err = loadRelayedSet(f.store); err != nil {
+		file.Confirmed = &peerpb.ScheduleMark{} // Any entry file may be a relayed one.
+		return err
+	}
 	if err := f.store.readFile(stateFileName, file); err != nil {
 		return err
 	}
@@ -195,7 +219,7 @@ func (f *Follower) readView(loaded *view, file *peerpb.ScheduleFile) (err error)
 		} else if err != nil {
 			return err
 		}
-		if _, err := f.addEntry(loaded, message); err != nil {
+		if _, err := f.addEntry(loaded, message, false); err != nil {
 			return fmt.Errorf("read %s: %w: %w", formatEntryFileName(index), datadir.ErrCorrupt, err)
 		}
 	}
@@ -217,7 +241,7 @@ func (f *Follower) runStore(ctx context.Context) error {
 			wakeup.Sleep(ctx, backfillDelay)
 		}
 		changed := f.progress.GetChannel()
-		err := f.rollBackIfSuperseded(time.Since(startedAt))
+		err := f.rollBackIfSuperseded(ctx, time.Since(startedAt))
 		if err == nil {
 			progressed, err = f.storeBatch(ctx, f.view.Load())
 		}
@@ -282,7 +306,7 @@ func (f *Follower) storeBatch(ctx context.Context, current *view) (progressed bo
 				break
 			}
 			message = encodeEntry(available[position])
-			err = f.store.writeFile(formatEntryFileName(index), message)
+			err = f.store.writeEntry(ctx, message)
 		}
 		if err != nil {
 			return false, err

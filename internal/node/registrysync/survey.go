@@ -165,7 +165,7 @@ func (f *Follower) fetchUntilCurrent(ctx context.Context, peer network.Identity)
 		var importErr error
 		accept := func(_ network.Identity, response []byte) (err error) {
 			if update, err = f.parseUpdate(peer, response); err == nil {
-				importErr = f.Import(update)
+				_, importErr = f.importResponse(peer, update)
 			}
 			return err
 		}

@@ -53,7 +53,7 @@ func extendChain(chain *network.Chain, changes []*tuvalov1.RosterChange) (*netwo
 }
 
 // addEntry verifies an entry and adds it to the unpublished view next.
-func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network.ScheduleEntry, error) {
+func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry, isRelayed bool) (*network.ScheduleEntry, error) {
 	position, found := slices.BinarySearchFunc(
 		next.recent,
 		message.GetAssignment().GetIndex(),
@@ -62,7 +62,7 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 		},
 	)
 	if found {
-		if own := next.recent[position].Assignment.Assignment; own != new(convert.Reader).ReadAssignment(message.GetAssignment()).Assignment {
+		if own := next.recent[position].Assignment.Assignment; own != readAssignment(message.GetAssignment()) {
 			return nil, fmt.Errorf("assignment %d: %w", own.Index, errConflict)
 		}
 		return next.recent[position], nil
@@ -70,6 +70,9 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 	entry, err := schedule.VerifyEntry(next.chain, message)
 	if err != nil {
 		return nil, err
+	}
+	if f.store.relayed.lost[entry.Assignment.Assignment] {
+		return nil, fmt.Errorf("assignment %d was lost in a restore of the registry", entry.Assignment.Index)
 	}
 	if next.first == nil {
 		if entry.Assignment.Index != 0 {
@@ -80,6 +83,13 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 	for _, known := range append([]*network.ScheduleEntry{next.first}, next.recent...) {
 		if err := schedule.CheckEntryOrder(known, entry); err != nil {
 			return nil, err
+		}
+	}
+	if isRelayed {
+		f.store.relayed.add(entry.Assignment.Assignment, false)
+		// That the entry continues this node's unconfirmed ones is only the peer's claim too.
+		if position == len(next.recent) && next.getEntryCount() > f.GetConfirmedMark().EntryCount {
+			f.store.relayed.add(next.recent[position-1].Assignment.Assignment, false)
 		}
 	}
 	next.recent = slices.Insert(slices.Clone(next.recent), position, entry)
@@ -93,12 +103,16 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 // Import verifies an update and publishes its valid prefix. A registry node
 // calls it with what it has committed.
 func (f *Follower) Import(update *peerpb.ScheduleUpdate) error {
-	_, err := f.importUpdate(update)
+	_, err := f.importUpdate(update, false)
 	return err
 }
 
+func (f *Follower) importResponse(peer network.Identity, update *peerpb.ScheduleUpdate) ([]*network.ScheduleEntry, error) {
+	return f.importUpdate(update, !f.isRegistry(peer) || update.GetHasRelayedEntries())
+}
+
 // importUpdate returns the update's verified entries.
-func (f *Follower) importUpdate(update *peerpb.ScheduleUpdate) (entries []*network.ScheduleEntry, err error) {
+func (f *Follower) importUpdate(update *peerpb.ScheduleUpdate, isRelayed bool) (entries []*network.ScheduleEntry, err error) {
 	if len(update.GetEntries()) > BatchEntryCount+1 {
 		return nil, fmt.Errorf("schedule update has %d entries, limit %d", len(update.GetEntries()), BatchEntryCount+1)
 	}
@@ -113,7 +127,7 @@ func (f *Follower) importUpdate(update *peerpb.ScheduleUpdate) (entries []*netwo
 			break
 		}
 		var entry *network.ScheduleEntry
-		if entry, err = f.addEntry(&next, message); err != nil {
+		if entry, err = f.addEntry(&next, message, isRelayed); err != nil {
 			break
 		}
 		entries = append(entries, entry)

@@ -222,8 +222,10 @@ type ScheduleRequest struct {
 	Selector isScheduleRequest_Selector `protobuf_oneof:"selector"`
 	// The response may omit an entry's epoch if it equals that of the entry before it.
 	OmitRepeatedEpochs bool `protobuf:"varint,145,opt,name=omit_repeated_epochs,json=omitRepeatedEpochs,proto3" json:"omit_repeated_epochs,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The response may omit every epoch, because the requester only compares assignments.
+	OmitEpochs    bool `protobuf:"varint,4,opt,name=omit_epochs,json=omitEpochs,proto3" json:"omit_epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduleRequest) Reset() {
@@ -295,6 +297,13 @@ func (x *ScheduleRequest) GetOmitRepeatedEpochs() bool {
 	return false
 }
 
+func (x *ScheduleRequest) GetOmitEpochs() bool {
+	if x != nil {
+		return x.OmitEpochs
+	}
+	return false
+}
+
 type isScheduleRequest_Selector interface {
 	isScheduleRequest_Selector()
 }
@@ -327,9 +336,11 @@ type ScheduleUpdate struct {
 	// The number of entries that the sender knows to be confirmed. It is absent below wire level 5.
 	ConfirmedCount *uint64 `protobuf:"varint,8,opt,name=confirmed_count,json=confirmedCount,proto3,oneof" json:"confirmed_count,omitempty"`
 	// The `entry_count` of the request's head if the sender has the same last assignment, and otherwise 0.
-	MatchedCount  uint64 `protobuf:"varint,9,opt,name=matched_count,json=matchedCount,proto3" json:"matched_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MatchedCount uint64 `protobuf:"varint,9,opt,name=matched_count,json=matchedCount,proto3" json:"matched_count,omitempty"`
+	// The sender holds entries that it has not compared with the registry's.
+	HasRelayedEntries bool `protobuf:"varint,10,opt,name=has_relayed_entries,json=hasRelayedEntries,proto3" json:"has_relayed_entries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScheduleUpdate) Reset() {
@@ -416,6 +427,13 @@ func (x *ScheduleUpdate) GetMatchedCount() uint64 {
 		return x.MatchedCount
 	}
 	return 0
+}
+
+func (x *ScheduleUpdate) GetHasRelayedEntries() bool {
+	if x != nil {
+		return x.HasRelayedEntries
+	}
+	return false
 }
 
 type ScheduleEntry struct {
@@ -611,6 +629,61 @@ func (x *ScheduleFile) GetConfirmed() *ScheduleMark {
 	return nil
 }
 
+// The file schedule/relayed, which exists only while it lists something. Its assignments have no signatures.
+type RelayedFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node has not compared these with the registry's.
+	Pending []*v1.SignedAssignment `protobuf:"bytes,1,rep,name=pending,proto3" json:"pending,omitempty"`
+	// The registry has others in their place.
+	Lost          []*v1.SignedAssignment `protobuf:"bytes,2,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedFile) Reset() {
+	*x = RelayedFile{}
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedFile) ProtoMessage() {}
+
+func (x *RelayedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedFile.ProtoReflect.Descriptor instead.
+func (*RelayedFile) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RelayedFile) GetPending() []*v1.SignedAssignment {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *RelayedFile) GetLost() []*v1.SignedAssignment {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 var File_tuvalo_peer_v1_schedule_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
@@ -635,15 +708,17 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
 	"entryCount\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xbd\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xde\x01\n" +
 	"\x0fScheduleRequest\x120\n" +
 	"\x04head\x18\x01 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleHeadR\x04head\x12!\n" +
 	"\vfirst_index\x18\x02 \x01(\x04H\x00R\n" +
 	"firstIndex\x12\x16\n" +
 	"\x05round\x18\x03 \x01(\x04H\x00R\x05round\x121\n" +
-	"\x14omit_repeated_epochs\x18\x91\x01 \x01(\bR\x12omitRepeatedEpochsB\n" +
+	"\x14omit_repeated_epochs\x18\x91\x01 \x01(\bR\x12omitRepeatedEpochs\x12\x1f\n" +
+	"\vomit_epochs\x18\x04 \x01(\bR\n" +
+	"omitEpochsB\n" +
 	"\n" +
-	"\bselector\"\xa9\x03\n" +
+	"\bselector\"\xd9\x03\n" +
 	"\x0eScheduleUpdate\x12>\n" +
 	"\x0eroster_changes\x18\x01 \x03(\v2\x17.tuvalo.v1.RosterChangeR\rrosterChanges\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tuvalo.peer.v1.ScheduleEntryR\aentries\x129\n" +
@@ -653,7 +728,9 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\n" +
 	"is_current\x18\x06 \x01(\bR\tisCurrent\x12,\n" +
 	"\x0fconfirmed_count\x18\b \x01(\x04H\x00R\x0econfirmedCount\x88\x01\x01\x12#\n" +
-	"\rmatched_count\x18\t \x01(\x04R\fmatchedCountB\x12\n" +
+	"\rmatched_count\x18\t \x01(\x04R\fmatchedCount\x12.\n" +
+	"\x13has_relayed_entries\x18\n" +
+	" \x01(\bR\x11hasRelayedEntriesB\x12\n" +
 	"\x10_confirmed_countJ\x04\b\a\x10\b\"|\n" +
 	"\rScheduleEntry\x12;\n" +
 	"\n" +
@@ -670,7 +747,10 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\fstored_count\x18\x02 \x01(\x04R\vstoredCount\x129\n" +
 	"\aerasure\x18\x03 \x01(\v2\x1f.tuvalo.peer.v1.ScheduleErasureR\aerasure\x122\n" +
 	"\x15oldest_roster_version\x18\x04 \x01(\x04R\x13oldestRosterVersion\x12:\n" +
-	"\tconfirmed\x18\x05 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleMarkR\tconfirmed2_\n" +
+	"\tconfirmed\x18\x05 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleMarkR\tconfirmed\"u\n" +
+	"\vRelayedFile\x125\n" +
+	"\apending\x18\x01 \x03(\v2\x1b.tuvalo.v1.SignedAssignmentR\apending\x12/\n" +
+	"\x04lost\x18\x02 \x03(\v2\x1b.tuvalo.v1.SignedAssignmentR\x04lost2_\n" +
 	"\x11RetirementService\x12J\n" +
 	"\n" +
 	"GetErasure\x12\x1c.tuvalo.peer.v1.ScheduleHead\x1a\x1e.tuvalo.peer.v1.ScheduleUpdateB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
@@ -687,7 +767,7 @@ func file_tuvalo_peer_v1_schedule_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_schedule_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_schedule_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tuvalo_peer_v1_schedule_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tuvalo_peer_v1_schedule_proto_goTypes = []any{
 	(*ScheduleHead)(nil),        // 0: tuvalo.peer.v1.ScheduleHead
 	(*ScheduleMark)(nil),        // 1: tuvalo.peer.v1.ScheduleMark
@@ -696,33 +776,36 @@ var file_tuvalo_peer_v1_schedule_proto_goTypes = []any{
 	(*ScheduleEntry)(nil),       // 4: tuvalo.peer.v1.ScheduleEntry
 	(*ScheduleErasure)(nil),     // 5: tuvalo.peer.v1.ScheduleErasure
 	(*ScheduleFile)(nil),        // 6: tuvalo.peer.v1.ScheduleFile
-	(*v1.DkgStatus)(nil),        // 7: tuvalo.v1.DkgStatus
-	(*v1.RosterChange)(nil),     // 8: tuvalo.v1.RosterChange
-	(*v1.SignedAssignment)(nil), // 9: tuvalo.v1.SignedAssignment
-	(*v1.EndorsedEpoch)(nil),    // 10: tuvalo.v1.EndorsedEpoch
-	(*v1.Vote)(nil),             // 11: tuvalo.v1.Vote
+	(*RelayedFile)(nil),         // 7: tuvalo.peer.v1.RelayedFile
+	(*v1.DkgStatus)(nil),        // 8: tuvalo.v1.DkgStatus
+	(*v1.RosterChange)(nil),     // 9: tuvalo.v1.RosterChange
+	(*v1.SignedAssignment)(nil), // 10: tuvalo.v1.SignedAssignment
+	(*v1.EndorsedEpoch)(nil),    // 11: tuvalo.v1.EndorsedEpoch
+	(*v1.Vote)(nil),             // 12: tuvalo.v1.Vote
 }
 var file_tuvalo_peer_v1_schedule_proto_depIdxs = []int32{
-	7,  // 0: tuvalo.peer.v1.ScheduleHead.dkg:type_name -> tuvalo.v1.DkgStatus
+	8,  // 0: tuvalo.peer.v1.ScheduleHead.dkg:type_name -> tuvalo.v1.DkgStatus
 	1,  // 1: tuvalo.peer.v1.ScheduleHead.confirmed:type_name -> tuvalo.peer.v1.ScheduleMark
 	0,  // 2: tuvalo.peer.v1.ScheduleRequest.head:type_name -> tuvalo.peer.v1.ScheduleHead
-	8,  // 3: tuvalo.peer.v1.ScheduleUpdate.roster_changes:type_name -> tuvalo.v1.RosterChange
+	9,  // 3: tuvalo.peer.v1.ScheduleUpdate.roster_changes:type_name -> tuvalo.v1.RosterChange
 	4,  // 4: tuvalo.peer.v1.ScheduleUpdate.entries:type_name -> tuvalo.peer.v1.ScheduleEntry
 	5,  // 5: tuvalo.peer.v1.ScheduleUpdate.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
 	0,  // 6: tuvalo.peer.v1.ScheduleUpdate.head:type_name -> tuvalo.peer.v1.ScheduleHead
-	9,  // 7: tuvalo.peer.v1.ScheduleEntry.assignment:type_name -> tuvalo.v1.SignedAssignment
-	10, // 8: tuvalo.peer.v1.ScheduleEntry.epoch:type_name -> tuvalo.v1.EndorsedEpoch
-	11, // 9: tuvalo.peer.v1.ScheduleErasure.votes:type_name -> tuvalo.v1.Vote
-	8,  // 10: tuvalo.peer.v1.ScheduleFile.roster_changes:type_name -> tuvalo.v1.RosterChange
+	10, // 7: tuvalo.peer.v1.ScheduleEntry.assignment:type_name -> tuvalo.v1.SignedAssignment
+	11, // 8: tuvalo.peer.v1.ScheduleEntry.epoch:type_name -> tuvalo.v1.EndorsedEpoch
+	12, // 9: tuvalo.peer.v1.ScheduleErasure.votes:type_name -> tuvalo.v1.Vote
+	9,  // 10: tuvalo.peer.v1.ScheduleFile.roster_changes:type_name -> tuvalo.v1.RosterChange
 	5,  // 11: tuvalo.peer.v1.ScheduleFile.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
 	1,  // 12: tuvalo.peer.v1.ScheduleFile.confirmed:type_name -> tuvalo.peer.v1.ScheduleMark
-	0,  // 13: tuvalo.peer.v1.RetirementService.GetErasure:input_type -> tuvalo.peer.v1.ScheduleHead
-	3,  // 14: tuvalo.peer.v1.RetirementService.GetErasure:output_type -> tuvalo.peer.v1.ScheduleUpdate
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 13: tuvalo.peer.v1.RelayedFile.pending:type_name -> tuvalo.v1.SignedAssignment
+	10, // 14: tuvalo.peer.v1.RelayedFile.lost:type_name -> tuvalo.v1.SignedAssignment
+	0,  // 15: tuvalo.peer.v1.RetirementService.GetErasure:input_type -> tuvalo.peer.v1.ScheduleHead
+	3,  // 16: tuvalo.peer.v1.RetirementService.GetErasure:output_type -> tuvalo.peer.v1.ScheduleUpdate
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_schedule_proto_init() }
@@ -741,7 +824,7 @@ func file_tuvalo_peer_v1_schedule_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_schedule_proto_rawDesc), len(file_tuvalo_peer_v1_schedule_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
