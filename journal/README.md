@@ -242,7 +242,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 
 - [An anchored, unsorted tree proved a present bid absent](bugs/absence-from-an-unsorted-tree.md)
 - [One failed accept ended a node](bugs/accept-errors.md)
-- [An address change after a restore can contradict a confirmed roster](bugs/address-change-after-a-restore.md)
+- [An address change after a restore could contradict a confirmed roster](bugs/address-change-after-a-restore.md)
 - [No `tuvalo admin` command reached a node with remote metrics](bugs/admin-commands-behind-tls.md)
 - [A round stayed unanchored after two of its signers were wiped](bugs/anchor-search-without-copies.md)
 - [Any local user could run `admin recover` and `admin declare-lost`](bugs/any-local-user-can-discard-data.md)

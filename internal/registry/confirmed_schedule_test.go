@@ -335,13 +335,14 @@ func TestExtensionUnderALostRosterIsServedInOneVersion(t *testing.T) {
 	stopNodes(c.keypers...)
 	roster := c.buildRoster(c.keypers, c.registries)
 	roster.Keypers[0].URL = c.addNodes(network.RoleKeyper, 1)[0].URL
-	for _, n := range c.keypers[:3] {
+	for _, n := range c.keypers[:2] {
 		require.NoError(t, c.proposeRoster(n, roster))
 	}
+	require.ErrorContains(t, c.proposeRoster(c.keypers[2], roster), "a restore could still lose it")
 	lost := c.waitForExtensions(gateway)
 	require.EqualValues(t, 1, lost.RosterVersion)
 	c.requireUnconfirmed(gateway, lost.FirstRound)
-	require.Equal(t, 1, gateway.countServedRosterChanges(), "a change of addresses awaits no confirmation")
+	require.Zero(t, gateway.countServedRosterChanges())
 	stopNodes(c.nodes...)
 	restoreBackup()
 	startNodes(slices.Concat(c.keypers, c.registries)...)

@@ -65,7 +65,8 @@ func (s *server) runApprovalRestorer(ctx context.Context) error {
 	var retryAt time.Time
 	for changes, delay := s.group.Subscribe(), retryDelay; wakeup.Wait(ctx, changes, delay); {
 		status := s.group.GetStatus()
-		isDue := status.Term != checkedTerm || !retryAt.IsZero() && time.Now().After(retryAt)
+		isDue := status.Term != checkedTerm || !retryAt.IsZero() && time.Now().After(retryAt) ||
+			retryAt.IsZero() && len(readState(s.machine, s.listDeferredProposals)) > 0
 		if delay = idleInterval; !isDue || status.Leader == (network.Identity{}) {
 			continue
 		}

@@ -99,23 +99,6 @@ func TestRegistryThatStartsAloneFromABackupSignsNothing(t *testing.T) {
 	require.NoError(t, c.proposeRoster(c.keypers[0], roster))
 }
 
-// Without this exception, a registry that has restarted could never learn where its keypers have moved.
-func TestRestartedRegistryAcceptsNewAddressesWithoutKeypers(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, hourRounds)
-	c.startAll()
-	c.waitForEpochAfter(0)
-	roster := c.buildRoster(c.keypers, c.registries)
-	roster.Keypers[0].PeerAddress = c.addNodes(network.RoleKeyper, 1)[0].PeerAddress
-	stopNodes(c.nodes...)
-	startNodes(c.registries...)
-	c.waitForLeaderRounds(1)
-	for _, n := range c.keypers {
-		require.NoError(t, c.proposeRoster(n, roster))
-	}
-	require.EqualValues(t, 1, c.registries[0].runtime.GetStatus().GetRosterVersion())
-}
-
 func TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers(t *testing.T) {
 	t.Parallel()
 	c := newFixture(t, 3, 4, 10)

@@ -26,7 +26,7 @@ import (
 // maxMemberCount is checked before a roster from an anonymous caller is copied and hashed.
 const maxMemberCount = network.MaxKeypers + network.MaxRegistries + network.MaxGateways + network.MaxMarketGateways
 
-// addressCopyTimeout lets reachable keypers store a change of addresses, which succeeds without them.
+// addressCopyTimeout lets reachable keypers store an approval of a pending change of addresses, which succeeds without them.
 const addressCopyTimeout = 500 * time.Millisecond
 
 // convertError gives every error that is not a refusal a retryable code.
@@ -54,7 +54,7 @@ func (s *server) execute(ctx context.Context, hash network.Hash, command *peerpb
 	next := new(convert.Reader).ReadRoster(command.GetProposeRoster().GetRoster())
 	isKnown := command.GetProposeRoster() != nil
 	current := readState(s.machine, func(state *schedule.State) *network.Roster {
-		if proposal, err := state.FindProposal(hash); err == nil {
+		if proposal, err := s.findProposal(state, hash); err == nil {
 			next, isKnown = proposal.Change.Roster, true
 		}
 		return state.GetChain().GetLatestRoster()
@@ -65,6 +65,8 @@ func (s *server) execute(ctx context.Context, hash network.Hash, command *peerpb
 	} else if next.Version > current.Version && !schedule.ChangesOnlyAddresses(current, &next) {
 		// An approval that cannot be confirmed is refused before it takes effect.
 		err = cmp.Or(uncheckedErr, s.confirmer.checkMinimum())
+	} else if next.Version > current.Version && uncheckedErr != nil && !s.keypers.IsLifted() {
+		return s.deferApproval(ctx, current, &next, getApproval(command))
 	}
 	if err == nil && next.Version == current.Version+1 && !trigger.HaveSameRegistries(current, &next) {
 		err = s.waitForLastChange(ctx, current)
@@ -76,6 +78,10 @@ func (s *server) execute(ctx context.Context, hash network.Hash, command *peerpb
 		return err
 	}
 	return s.waitReadIndex(ctx)
+}
+
+func getApproval(command *peerpb.RegistryCommand) *tuvalov1.RosterApproval {
+	return cmp.Or(command.GetProposeRoster().GetApproval(), command.GetApproveRoster().GetApproval())
 }
 
 // waitForLastChange returns nil once the registry nodes of current may change again.
@@ -116,7 +122,7 @@ func describeProposal(chain *network.Chain, proposal *schedule.Proposal) (*tuval
 func (s *server) readProposal(hash network.Hash) (proposal *schedule.Proposal, chain *network.Chain, err error) {
 	err = readState(s.machine, func(state *schedule.State) (err error) {
 		chain = state.GetChain()
-		proposal, err = state.FindProposal(hash)
+		proposal, err = s.findProposal(state, hash)
 		return err
 	})
 	return proposal, chain, err
@@ -139,7 +145,7 @@ func (s *server) executeApproval(ctx context.Context, reader *convert.Reader, ha
 	if err != nil {
 		return nil, convertError(err)
 	}
-	signer := cmp.Or(command.GetProposeRoster().GetApproval(), command.GetApproveRoster().GetApproval()).GetSigner()
+	signer := getApproval(command).GetSigner()
 	log := s.runtime.Log
 	// Approvals are public, so anyone can repeat one.
 	if before == nil || before.ComputeDigest() != proposal.ComputeDigest() {
@@ -165,11 +171,10 @@ func (s *server) confirmApproval(ctx context.Context, chain *network.Chain, prop
 	if err != nil {
 		return err
 	}
-	confirm := s.confirmer.confirmProposal
-	if previous.Version < chain.GetLatestRoster().Version {
-		confirm = s.confirmer.waitForRoster
+	confirm, timeout, isOptional := s.confirmer.waitForRoster, proposeTimeout, false
+	if previous.Version == chain.GetLatestRoster().Version {
+		confirm, isOptional = s.confirmer.confirmProposal, schedule.ChangesOnlyAddresses(previous, &proposal.Change.Roster)
 	}
-	timeout, isOptional := proposeTimeout, schedule.ChangesOnlyAddresses(previous, &proposal.Change.Roster)
 	if isOptional && s.confirmer.checkMinimum() != nil {
 		return nil
 	} else if isOptional {
@@ -248,7 +253,7 @@ func (s *server) ListRosterProposals(ctx context.Context, _ *connect.Request[tuv
 	}
 	var proposals []*schedule.Proposal
 	chain := readState(s.machine, func(state *schedule.State) *network.Chain {
-		proposals = state.ListProposals()
+		proposals = s.listProposals(state)
 		return state.GetChain()
 	})
 	if err := s.follower.GetConfirmedSchedule().WaitForRoster(ctx, chain.GetLatestRoster().Version); err != nil {

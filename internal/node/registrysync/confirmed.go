@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -51,16 +50,8 @@ func (c ConfirmedSchedule) getEnd() Mark {
 	return end
 }
 
-// getRosterVersion includes changes of addresses, without which neither the registry nor a client may reach the keypers.
 func (c ConfirmedSchedule) getRosterVersion() uint64 {
-	version, chain := max(c.getEnd().RosterVersion, c.follower.fileRosterVersion), c.GetChain()
-	for _, change := range chain.GetChangesAfter(version) {
-		if previous, err := chain.GetRoster(version); err != nil || !schedule.ChangesOnlyAddresses(previous, &change.Roster) {
-			break
-		}
-		version++
-	}
-	return version
+	return max(c.getEnd().RosterVersion, c.follower.fileRosterVersion)
 }
 
 func (c ConfirmedSchedule) encodeChangesAfter(version uint64) []*tuvalov1.RosterChange {

@@ -20,7 +20,8 @@ type CopyCall = transport.CallFunc[*peerpb.ScheduleCopyResponse]
 func (f *Follower) SetLiftSource(isLifted func() bool) { f.isMinimumLifted = isLifted }
 
 // NewCopyCall returns a call that succeeds once its peer holds everything up to head, a result of GetHead, and proposal,
-// which may be nil. A keyper has then synced them. A registry node has them in memory. The peer may be this node.
+// which may be nil. A keyper has then synced them. A registry node has them in memory, and syncs the proposal
+// until it is current, because no keyper has that one. The peer may be this node.
 func (f *Follower) NewCopyCall(head *peerpb.ScheduleHead, proposal *schedule.Proposal) CopyCall {
 	request := &peerpb.ScheduleCopyRequest{
 		Head: f.addHashes(&peerpb.ScheduleHead{RosterVersion: head.GetRosterVersion(), EntryCount: head.GetEntryCount()}),
@@ -79,7 +80,7 @@ func (f *Follower) storeCopy(ctx context.Context, request *peerpb.ScheduleCopyRe
 	if err != nil || request.GetProposal() == nil {
 		return err
 	}
-	if _, err := f.proposals.merge(request.GetProposal()); err != nil || isRegistry {
+	if _, err := f.proposals.merge(request.GetProposal()); err != nil || f.heads.isCurrent.Load() {
 		return err
 	}
 	return f.proposals.sync(ctx)

@@ -14,7 +14,7 @@ const retirementDelay = 3 * time.Second
 // setPeers makes the members of every roster from oldestVersion on the node's peers, and the removed gateways that are not retired.
 func (f *Follower) setPeers(oldestVersion uint64) {
 	chain := f.GetChain()
-	rosters := f.voters.listVoterRosters(oldestVersion)
+	rosters := append(f.voters.listVoterRosters(oldestVersion), f.proposals.listApprovedAddresses(chain.GetLatestRoster())...)
 	for version := oldestVersion; ; version++ {
 		roster, err := chain.GetRoster(version)
 		if err != nil {
@@ -96,6 +96,8 @@ func (f *Follower) runPeers(ctx context.Context, oldestVersion uint64) error {
 			return nil
 		case <-current.replaced:
 		case <-f.voters.changed:
+			f.setPeers(oldestVersion)
+		case <-f.proposals.changed:
 			f.setPeers(oldestVersion)
 		case <-retire:
 			retire, oldestVersion = nil, retiredVersion

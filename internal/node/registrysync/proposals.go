@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -35,6 +36,9 @@ type proposalCopies struct {
 	store    *store
 	getChain func() *network.Chain
 
+	// changed is signalled when a proposal has a threshold of approvals.
+	changed chan struct{}
+
 	mutex sync.Mutex
 	set   schedule.ProposalSet
 
@@ -45,6 +49,7 @@ type proposalCopies struct {
 
 func loadProposalCopies(store *store, getChain func() *network.Chain) (*proposalCopies, error) {
 	p := &proposalCopies{store: store, getChain: getChain, writer: semaphore.NewWeighted(1), fileDigests: map[string]network.Hash{}}
+	p.changed = make(chan struct{}, 1)
 	names, err := store.config.Data.ListFiles(Subdirectory)
 	if err != nil {
 		return nil, err
@@ -97,9 +102,21 @@ func (p *proposalCopies) merge(message *peerpb.RegistryProposal) (*schedule.Prop
 	}
 	proposal, err := schedule.VerifyProposal(chain, message)
 	if err == nil {
-		p.set = p.set.Merge(proposal)
+		if p.set = p.set.Merge(proposal); len(p.set.Find(proposal.Hash).Change.Approvals) >= chain.GetLatestRoster().Threshold {
+			wakeup.Signal(p.changed)
+		}
 	}
 	return proposal, err
+}
+
+// listApprovedAddresses returns the rosters that change only addresses, and await nothing but the registry's read of the keypers.
+func (p *proposalCopies) listApprovedAddresses(current *network.Roster) (rosters []*network.Roster) {
+	for _, proposal := range p.listPending() {
+		if change := &proposal.Change; len(change.Approvals) >= current.Threshold && schedule.ChangesOnlyAddresses(current, &change.Roster) {
+			rosters = append(rosters, &change.Roster)
+		}
+	}
+	return rosters
 }
 
 // sync makes the files equal to the pending proposals.

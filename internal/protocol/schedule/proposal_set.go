@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -48,6 +49,22 @@ func VerifyProposal(chain *network.Chain, message *peerpb.RegistryProposal) (*Pr
 	return proposal, nil
 }
 
+// NewProposal returns roster with only approval, unless the state would refuse those. It returns ErrRedundant for a committed roster.
+func (s *State) NewProposal(roster *network.Roster, approval *tuvalov1.RosterApproval) (*Proposal, error) {
+	_, err := s.prepareProposal(&tuvalov1.ProposeRosterRequest{Roster: convert.EncodeRoster(*roster), Approval: approval})
+	if err != nil && (!errors.Is(err, ErrRedundant) || roster.Version <= s.header.GetRosterVersion()) {
+		return nil, err
+	}
+	signer, signature := network.Identity(approval.GetSigner()), network.Signature(approval.GetSignature())
+	proposal := &Proposal{Hash: roster.ComputeHash(), Change: network.RosterChange{Roster: *roster}, proposer: signer}
+	if index, isKeyper := s.chain.GetLatestRoster().FindMember(network.RoleKeyper, signer); isKeyper {
+		proposal.Change.Approvals = []network.Vote{{Index: uint16(index), Signature: signature}}
+	} else {
+		proposal.Change.ExchangeApproval = signature
+	}
+	return proposal, nil
+}
+
 // mapSignatures returns the approvals by signer. The proposal must follow the latest roster of chain.
 func (p *Proposal) mapSignatures(chain *network.Chain) map[network.Identity]network.Signature {
 	signatures := map[network.Identity]network.Signature{}
@@ -75,6 +92,14 @@ func (p *Proposal) ComputeDigest() network.Hash {
 
 func (s ProposalSet) findIndex(hash network.Hash) int {
 	return slices.IndexFunc(s, func(proposal *Proposal) bool { return proposal.Hash == hash })
+}
+
+// Find returns the proposal with hash, or nil.
+func (s ProposalSet) Find(hash network.Hash) *Proposal {
+	if index := s.findIndex(hash); index >= 0 {
+		return s[index]
+	}
+	return nil
 }
 
 // selectEvicted returns the proposal that a further one of proposer replaces, or nil.
