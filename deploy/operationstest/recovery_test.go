@@ -240,6 +240,7 @@ func TestRecoveredGatewaysHoldTheUnionOfTheSurvivingHistory(t *testing.T) {
 		d.startNodes(gateways...)
 		d.waitForStatus(`run "tuvalo admin recover" at gateway0`)
 		d.requireFailure(refusal, "admin recover --admin %s", gateways[0].AdminURL)
+		d.waitForStatus(`run "tuvalo admin recover --discard-lost-rounds" at gateway0`)
 		d.recoverGroup(gateways[0], "--discard-lost-rounds")
 		d.requireFailure("may be incomplete", "round open %d --key exchange.key %s", lostRound, networkFlags)
 		require.Empty(t, d.runCommand("round open %d --key exchange.key --accept-incomplete %s", lostRound, networkFlags))

@@ -26,6 +26,11 @@ const (
 	probeInterval = 100 * time.Millisecond
 )
 
+// MissingKeyperAdvice follows a status that too few keypers answer. A restored node cannot tell retired keypers from lost ones,
+// and lifting the minimum would hide that restore from their successors.
+const MissingKeyperAdvice = `start the keypers or repair their links; if this node's data is from before they were replaced, restart a registry node ` +
+	`with a recent "tuvalo committee export" as its roster_file; only if the current keypers are lost for good, run "tuvalo admin keyper-minimum lift" at each registry node`
+
 // ErrNoQuorum marks a call that too few keypers have answered. A write may have reached some of them.
 var ErrNoQuorum = errors.New("too few keypers are reachable")
 
@@ -62,8 +67,7 @@ func (c *Client) addWarning(status *tuvalov1.NodeStatus) {
 		status.Warnings = append(status.Warnings, "the keyper minimum is lifted, so a restore of both the registry and the gateways can lose "+
 			`bids without a mark; once the keypers run, run "tuvalo admin keyper-minimum restore" at each registry node`)
 	} else if err := c.CheckMinimum(); err != nil {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("no receipt or change can be confirmed: %v; start the keypers or repair their links, or, "+
-			`if they are lost for good, run "tuvalo admin keyper-minimum lift" at each registry node`, err))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("no receipt or change can be confirmed: %v; %s", err, MissingKeyperAdvice))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -43,12 +44,12 @@ func (r *Rebuilder) repairHistory(ctx context.Context, request *tuvalov1.Recover
 
 func (r *repairedHistory) checkNoLoss() error {
 	if rounds := r.lost.Bids.Union(r.lost.Archive); len(rounds) > 0 {
-		return fmt.Errorf("no reachable gateway has a whole copy of %d rounds between %d and %d; pass --discard-lost-rounds to give up their bids",
-			rounds.Count(), rounds[0].First, rounds.GetHighest())
+		return fmt.Errorf("no reachable gateway has a whole copy of %d rounds between %d and %d; %w to give up their bids",
+			rounds.Count(), rounds[0].First, rounds.GetHighest(), replicaadmin.ErrDiscardRequired)
 	}
 	if rounds := r.unverifiedProofs; len(rounds) > 0 {
-		return fmt.Errorf("the proofs of %d rounds between %d and %d may get other signers; pass --discard-lost-rounds to mark those rounds, which keep their bids",
-			rounds.Count(), rounds[0].First, rounds.GetHighest())
+		return fmt.Errorf("the proofs of %d rounds between %d and %d may get other signers; %w to mark those rounds, which keep their bids",
+			rounds.Count(), rounds[0].First, rounds.GetHighest(), replicaadmin.ErrDiscardRequired)
 	}
 	return nil
 }

@@ -149,6 +149,7 @@ func (s *recoveryService) rebuildGroup(
 		claim = &prepared
 		return s.witness.CommitClaim(ctx, prepared)
 	})
+	s.isDiscardRequired.Store(errors.Is(err, ErrDiscardRequired))
 	switch {
 	case err != nil:
 	case claim == nil:

@@ -48,6 +48,9 @@ type Discarder interface {
 // ErrOutcomeUnknown marks a failure after a command was proposed or a generation was claimed.
 var ErrOutcomeUnknown = errors.New(`the outcome is unknown; see "tuvalo status"`)
 
+// ErrDiscardRequired ends the text of a Rebuilder's refusal that only DiscardLostRounds overrides.
+var ErrDiscardRequired = errors.New("pass --discard-lost-rounds")
+
 type recoveryService struct {
 	*foundingGuard
 	rebuilder Rebuilder
@@ -57,6 +60,8 @@ type recoveryService struct {
 	mutex sync.Mutex
 	// loss is the status problem of a group that has lost a majority, or nil.
 	loss atomic.Pointer[lossReport]
+	// isDiscardRequired is true if the last recovery of that loss at this node has failed with ErrDiscardRequired.
+	isDiscardRequired atomic.Bool
 }
 
 type lossReport struct {
@@ -102,6 +107,7 @@ func (s *recoveryService) monitorLoss(ctx context.Context) error {
 		if problem == "" {
 			intactAt = time.Now()
 			s.loss.Store(nil)
+			s.isDiscardRequired.Store(false)
 		}
 		if time.Since(intactAt) < lossReportDelay {
 			continue
@@ -164,6 +170,10 @@ func (s *recoveryService) describeLoss(survey replication.ReplicaSetStatus) stri
 	}
 	if survey.IsPending {
 		return situation + "; " + s.describePending(survey)
+	}
+	if len(survey.Unreachable) == 0 && survey.Newest == s.runtime.Self && s.isDiscardRequired.Load() {
+		return fmt.Sprintf(`%s, and the last recovery found rounds without an intact copy; restore their files, or run "tuvalo admin recover --discard-lost-rounds" at %s`,
+			situation, target)
 	}
 	if len(survey.Unreachable) > 0 {
 		return fmt.Sprintf(`%s; start %s or, if that is impossible, run "tuvalo admin recover --ignore-unreachable" at %s`,

@@ -73,8 +73,8 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 			status.Problems = append(status.Problems, "the node has not fetched the gateways' generations from enough registry nodes")
 		}
 		if !s.hasReadKeypers.Load() {
-			status.Problems = append(status.Problems, fmt.Sprintf("gateways cannot start until a threshold of the keypers has returned their records (%s); "+
-				`start the keypers or, if they are lost for good, run "tuvalo admin keyper-minimum lift" at each registry node`, s.keyperReadFailure.Load()))
+			status.Problems = append(status.Problems, fmt.Sprintf("gateways cannot start until a threshold of the keypers has returned their records (%s); %s",
+				s.keyperReadFailure.Load(), quorum.MissingKeyperAdvice))
 		}
 	})
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

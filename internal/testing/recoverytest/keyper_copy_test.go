@@ -164,7 +164,7 @@ func TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost(t *testing.T) {
 	r.restartNodes(append(registries, r.gateways...), keepDisk)
 	wait.Until(t, wait.NewCheck("the advice", func() bool {
 		problems, _ := devnettest.FetchAdminPage(r.ctx, registries[0], "/readyz")
-		return strings.Contains(problems, "tuvalo admin keyper-minimum lift")
+		return strings.Contains(problems, "tuvalo admin keyper-minimum lift") && strings.Contains(problems, "roster_file")
 	}))
 	r.restartNodes(registries, func(registry *devnet.Node) {
 		registry.Config.Registry.StartWithoutKeypers = true
