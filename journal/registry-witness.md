@@ -57,8 +57,8 @@ All four were found by reading, before any test ran. The next was not:
   Keypers that lag by more than a call's 2 s never have the newest head, so nothing is confirmed. Attempts now keep their head, and an approval needs no assignment. `TestExtensionsAreServedWhileTheKeypersDisksLagBehind` failed before.
 - **Equal last entries were to imply equal histories.** But a node fetches the newest entries first, and fills the gap from any peer that does not contradict it. A peer whose lost history ends inside that gap contradicts nothing.
   Under the race detector a gateway served such an entry in two runs of 18. A response now says how many entries are confirmed, and whether the sender has the requester's last one. A node takes only entries that one of those covers,
-  and compares its own log in the same way. `TestFollowersMixNoHistoriesThatTheyCannotCompare` failed before. Both counts are unsigned, so a lying peer can still supply a lost entry for a gap if the registry nodes, which are asked first, are slow.
-  Assignments that name their predecessor's hash would close that, but change what released clients verify.
+  and compares its own log in the same way. `TestFollowersMixNoHistoriesThatTheyCannotCompare` failed before. Both counts are unsigned, so a lying peer could still supply a lost entry for a gap if the registry nodes, which are asked first, are slow.
+  Nodes now [compare such entries with the registry's](bugs/lost-assignment-from-a-lying-peer.md).
 - **A registry's head was to be fully confirmed now and then.** A node with a shorter history discarded it only at such a moment. On an overloaded disk a gateway kept its lost entries for 50 s.
   A mark beyond the node's own head now suffices. `TestGatewayDiscardsLostExtensionsWhileTheKeypersDisksLagBehind` failed before.
 

@@ -113,9 +113,10 @@ func TestReturningRegistryNodeDiscardsARosterThatTheOthersHaveReplaced(t *testin
 	c.waitUntilReady(c.registries...)
 	stopNodes(c.keypers...)
 	lost, replacement := c.buildRoster(c.keypers, c.registries), c.buildThresholdChange()
-	for _, n := range c.keypers[:3] {
+	for _, n := range c.keypers[:2] {
 		require.NoError(t, c.proposeRoster(n, lost))
 	}
+	require.ErrorContains(t, c.proposeRoster(c.keypers[2], lost), "a restore could still lose it")
 	c.WaitUntil("the saved roster", func() bool { return len(returning.readStateFile().GetRosterChanges()) == 1 })
 	stopNodes(c.nodes...)
 	restoreBackups()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -117,4 +118,19 @@ func TestRestoredRegistryImportsNoLostAssignmentFromALyingPeer(t *testing.T) {
 		return registry.setupCount.Load() > setupCount || c.keypers[0].follower.GetConfirmedMark().EntryCount > last.Index
 	})
 	require.Equal(t, expected.Assignment, c.waitForServedAssignment(registry, lost.FirstRound))
+}
+
+// Two restores have each lost unconfirmed assignments of the same rounds. A liar has given the registry assignment 1 of one
+// history and assignment 2 of the other, and no keyper contradicted either. The gateway returns with the other history.
+func TestReturningNodeDetectsAMixtureOfTwoLostHistories(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	registry, gateway, round := c.registries[0], c.gateways[0], getFirstRound(1)
+	first, last := c.signEntry(0, getFirstRound(0)), c.signEntry(2, getFirstRound(2))
+	registry.startFollowerWithEntries(3, first, c.signEntryOfEpoch(1, round, 1), last)
+	gateway.startFollowerWithEntries(1, first, c.signEntryOfEpoch(1, round, 2), last)
+	served := c.waitForServedAssignment(gateway, round)
+	knownbug.ExpectFailure(t, "a mark confirms every earlier assignment that a registry node once supplied", func(t require.TestingT) {
+		require.EqualValues(t, 1, served.Epoch)
+	})
 }

@@ -28,3 +28,7 @@ The lost entry must fit between its neighbours' rounds and epochs.
 - The liar feeds a restored registry, whose log then imports the lost entry. The leader now compares each relayed batch with 43 keypers first: `TestRestoredRegistryImportsNoLostAssignmentFromALyingPeer`.
 
 The record is a file that is written before the entry, because a restart would otherwise forget it. It also lists the refuted assignments, so that a liar who always answers first causes only one restart.
+
+**Open: a mixture of two lost histories.** Two restores each lose unconfirmed assignments with the same indexes and rounds. A liar then gives the registry the start of one history and the end of the other, and no keyper contradicts either.
+A node that returns with the second history has the same last assignment, and serves its own earlier ones. `TestReturningNodeDetectsAMixtureOfTwoLostHistories` is the expected failure; it starts from the mixed registry.
+Comparing every entry that a mark newly covers, also in a confirmation's second step, would close it. That is not built.
