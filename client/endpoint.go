@@ -16,6 +16,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
@@ -27,6 +28,8 @@ const (
 	probeTimeout    = time.Second
 	connectTimeout  = 5 * time.Second
 	maxResponseSize = 64 << 20
+	// maxValuesResponseSize is lower, because one round can have maxKeyRequests answers of a worker in flight.
+	maxValuesResponseSize = keypool.MaxRequestKeys*keypool.ValueSize + 1<<10
 )
 
 // endpoint is one node's public listener and this client's view of its health.
@@ -44,6 +47,8 @@ type endpoint struct {
 	credentials tuvalov1connect.CredentialServiceClient
 	generations tuvalov1connect.GenerationServiceClient
 	transport   *schemeTransport
+	// values is opening with the limit maxValuesResponseSize.
+	values tuvalov1connect.OpeningServiceClient
 	// failedAt is the Unix time in nanoseconds of the last failure, or 0 while healthy.
 	failedAt atomic.Int64
 	// roundTrip is the fastest probe of distanceMeter in nanoseconds, or 0. A mean would measure queues too.
@@ -107,6 +112,7 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 	}
 	// Ciphertexts and curve points do not compress, so gzip would only cost time.
 	options := connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseSize), protolimit.ClientOption)
+	valuesLimit := connect.WithReadMaxBytes(maxValuesResponseSize)
 	node := &endpoint{
 		member:      member,
 		transport:   p.httpClient.Transport.(*schemeTransport),
@@ -117,7 +123,8 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 		proofs:      tuvalov1connect.NewProofServiceClient(p.httpClient, member.URL, options),
 		exchange:    tuvalov1connect.NewExchangeServiceClient(p.httpClient, member.URL, options),
 		opening:     tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options),
-		opener:      tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options),
+		opener:      tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options, valuesLimit),
+		values:      tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options, valuesLimit),
 		credentials: tuvalov1connect.NewCredentialServiceClient(p.httpClient, member.URL, options),
 		generations: tuvalov1connect.NewGenerationServiceClient(p.httpClient, member.URL, options),
 		rosters:     tuvalov1connect.NewRosterServiceClient(p.httpClient, member.URL, options),

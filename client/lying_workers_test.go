@@ -190,7 +190,11 @@ func (m *mockNetwork) startLyingOpener(t *testing.T) client.Opener {
 		func(_ context.Context, request *tuvalov1.ComputePairingValuesRequest) (*tuvalov1.ComputePairingValuesResponse, error) {
 			return &tuvalov1.ComputePairingValuesResponse{Values: bytes.Repeat(m.bids[0].value, len(request.GetPoints())/keypool.PointSize)}, nil
 		}))
-	server, key := httptest.NewUnstartedServer(mux), m.DeriveKey("opener")
+	return m.startMockOpener(t, mux)
+}
+
+func (m *mockNetwork) startMockOpener(t *testing.T, handler http.Handler) client.Opener {
+	server, key := httptest.NewUnstartedServer(handler), m.DeriveKey("opener")
 	server.EnableHTTP2 = true
 	server.TLS = pinnedtls.CreateConfig(check(pinnedtls.CreateCertificate(key)), "", func(network.Identity) bool { return true })
 	server.StartTLS()
@@ -253,6 +257,45 @@ func TestGatewayOfThePreviousReleaseIsNotAskedForValues(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkOpen(devnettest.NewContext(t), m))
+}
+
+func TestOpenerOfThePreviousReleaseIsReportedAsOutdated(t *testing.T) {
+	t.Parallel()
+	m := startMockNetwork(t, nil, 0)
+	m.replaceBids(t, m.getTarget(), sharedBidCount, 1, []byte{1})
+	require.Contains(t, m.openUntilWorkerFails(t, m.startMockOpener(t, http.NotFoundHandler())), "it needs an upgrade")
+}
+
+func TestOversizedAnswerIsNotBuffered(t *testing.T) {
+	t.Parallel()
+	const expectedError = "larger than configured max"
+	values := make([]byte, 2*keypool.MaxRequestKeys*keypool.ValueSize)
+	t.Run("gateway", func(t *testing.T) {
+		m := startMockNetwork(t, editAnswer(func(_ *mockNetwork, answer valueAnswer) { answer.Values = values }), math.MaxInt32)
+		m.replaceBids(t, m.getTarget(), sharedBidCount, 1, []byte{1})
+		require.Contains(t, m.openUntilWorkerFails(t), expectedError)
+	})
+	t.Run("opener", func(t *testing.T) {
+		m := startMockNetwork(t, nil, 0)
+		m.replaceBids(t, m.getTarget(), sharedBidCount, 1, []byte{1})
+		opener := m.startMockOpener(t, connect.NewUnaryHandlerSimple(tuvalov1connect.OpenerServiceComputePairingValuesProcedure,
+			func(context.Context, *tuvalov1.ComputePairingValuesRequest) (*tuvalov1.ComputePairingValuesResponse, error) {
+				return &tuvalov1.ComputePairingValuesResponse{Values: values}, nil
+			}))
+		require.Contains(t, m.openUntilWorkerFails(t, opener), expectedError)
+	})
+}
+
+// openUntilWorkerFails returns the first such warning. On a loaded machine, other workers can answer before the failure arrives.
+func (m *mockNetwork) openUntilWorkerFails(t *testing.T, openers ...client.Opener) string {
+	var lines logLines
+	m.exchange, lines = m.connectExchange(t, openers...)
+	for ctx := devnettest.NewContext(t); ; {
+		require.NoError(t, checkOpen(ctx, m))
+		if warnings := lines.takeMatches("a worker has failed"); len(warnings) > 0 {
+			return warnings[0]
+		}
+	}
 }
 
 func TestSmallRoundAsksNoWorker(t *testing.T) {

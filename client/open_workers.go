@@ -108,7 +108,7 @@ func (o *opening) computeAtGateway(ctx context.Context, gateway *endpoint, bidIn
 	if err != nil {
 		return nil, err
 	}
-	response, err := gateway.opening.GetPairingValues(ctx, request)
+	response, err := gateway.values.GetPairingValues(ctx, request)
 	if err != nil {
 		return nil, err
 	}

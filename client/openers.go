@@ -86,7 +86,9 @@ func (c *Client) connectOpeners(holder Credential) (endpoints []*endpoint, err e
 			Proxy: func(*http.Request) (*url.URL, error) { return nil, nil },
 		})
 		context.AfterFunc(c.lifetime, pool.httpClient.CloseIdleConnections)
-		endpoints = append(endpoints, pool.getEndpoint(network.Member{Name: opener.URL, URL: opener.URL, Identity: opener.Identity}))
+		node := pool.getEndpoint(network.Member{Name: opener.URL, URL: opener.URL, Identity: opener.Identity})
+		node.transport.isPinned = true
+		endpoints = append(endpoints, node)
 	}
 	return endpoints, nil
 }

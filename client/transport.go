@@ -31,6 +31,8 @@ type schemeTransport struct {
 	secure, plain    *http.Transport
 	acceptIncomplete bool
 	backlog          *uplinkBacklog
+	// isPinned is set if TLS authenticates the node itself, so that no proxy can have written a response.
+	isPinned bool
 	// usesHTTP1 is set by the first such response. discards limits discardUncheckedConnections.
 	usesHTTP1 atomic.Bool
 	discards  rate.Sometimes
@@ -112,8 +114,8 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if err == nil && response.ProtoMajor == 1 {
 		t.usesHTTP1.Store(true)
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || t.isPinned {
+		return response, err
 	}
 	return proxyerror.FilterResponse(request, response, transport.RoundTrip)
 }

@@ -108,7 +108,8 @@ func (e *Exchange) handleWorkerError(worker *workerRecord, err error, isOpener b
 		worker.keyProfiles.suspendProfiles(upgradeCheckInterval)
 		err = fmt.Errorf("it needs an upgrade to compute pairing values: %w", err)
 	}
-	if isOpener || errors.Is(err, ErrInvalidAnswer) {
+	isOversized := connect.CodeOf(err) == connect.CodeResourceExhausted && !connect.IsWireError(err)
+	if isOpener || isOversized || errors.Is(err, ErrInvalidAnswer) {
 		e.logWarning("a worker has failed, and the others take its share", worker.name, "worker", worker.name, "error", err)
 	}
 }

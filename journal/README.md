@@ -336,6 +336,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A recovery changes the signers of a proof that no survivor holds (no fix exists)](bugs/proofs-after-a-recovery.md)
 - [Node 26 could not use a TLS proxy at an IP address](bugs/proxy-address-as-server-name.md)
 - [A proxy's JSON error counted as a node's answer](bugs/proxy-errors.md)
+- [Oversized answers were buffered, and an old opener looked like a proxy](bugs/worker-responses.md)
 - [The tests did not run under the race detector](bugs/race-detector.md)
 - [Brief read errors erased witness files and hid old releases](bugs/read-errors-outside-the-replicas.md)
 - [A cut-off gateway served revoked credentials and unmarked rounds](bugs/reads-at-a-cut-off-gateway.md)
