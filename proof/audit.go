@@ -9,15 +9,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// One task opens this many bids, or fewer once their lines have this many bytes. The second limit bounds the memory.
+// One task opens a core's share of the bids within these limits, or fewer once their lines have auditBatchBytes, which bounds the memory.
 const (
-	auditBatchBids  = 1024
-	auditBatchBytes = 1 << 20
+	minAuditBatchBids = 128
+	maxAuditBatchBids = 1024
+	auditBatchBytes   = 1 << 20
 )
 
 // strictBase64 has one encoding per bid.
@@ -191,6 +193,8 @@ func (e *exportedRound) verify(chain *network.Chain) (*Audit, *AuditBatch, error
 func (a *Audit) readBatches(input io.Reader, handle func(firstIndex uint64, batch [][]byte) error) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, streamBufferSize), streamBufferSize)
+	share := int(min(a.BidCount/uint64(runtime.GOMAXPROCS(0))+bid.BatchSize, maxAuditBatchBids))
+	batchSize := max(share-share%bid.BatchSize, minAuditBatchBids)
 	var batch [][]byte
 	var batchBytes int
 	var bidCount uint64
@@ -203,7 +207,7 @@ func (a *Audit) readBatches(input io.Reader, handle func(firstIndex uint64, batc
 			return fmt.Errorf("the export was altered: round %d has more than the %d bids that its signed bid set states", a.Round, a.BidCount)
 		}
 		batch, batchBytes = append(batch, bytes.Clone(bytes.Trim(line, `"`))), batchBytes+len(line)
-		if len(batch) == auditBatchBids || (batchBytes >= auditBatchBytes && len(batch)%bid.BatchSize == 0) {
+		if len(batch) == batchSize || (batchBytes >= auditBatchBytes && len(batch)%bid.BatchSize == 0) {
 			if err := handle(bidCount-uint64(len(batch)), batch); err != nil {
 				return err
 			}

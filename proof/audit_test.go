@@ -90,7 +90,7 @@ func (a *auction) signReceipt(sealed *bid.Sealed) *Receipt {
 }
 
 func TestAuditRecomputesEveryPlaintext(t *testing.T) {
-	a := newAuction(t, auditBatchBids+1)
+	a := newAuction(t, maxAuditBatchBids+1)
 	a.ChangeRoster(3, a.Keypers, a.Registries, append([]networktest.Node{a.NewNode(network.RoleGateway, 9)}, a.Gateways[1:]...))
 	wrongTarget := bid.NewTarget(a.Chain.ID, a.GetEntry(auditedRound).Epoch, auditedRound)
 	wrongTarget.EpochHash[0]++
