@@ -83,7 +83,8 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [large-rounds](large-rounds.md) | The client in a large round and in a backlog | In part: printing, by [opening-timeline](opening-timeline.md) |
 | [opening-timeline](opening-timeline.md) | Where a live round spends its time, and what shortened it | |
 | [live-round-isolation](live-round-isolation.md) | Keeping replays and waiting calls from delaying a live round | In part: memory per bid, by [large-rounds](large-rounds.md) |
-| [wrongly-sealed-bids](wrongly-sealed-bids.md) | Invalid bids, and bids that decrypt under two keys | |
+| [wrongly-sealed-bids](wrongly-sealed-bids.md) | Invalid bids, and bids that decrypt under two keys | In part: trusted keys, by [verified-opening](verified-opening.md) |
+| [verified-opening](verified-opening.md) | The client with workers that it verifies, and what limits it on one machine | |
 
 ## Storage
 
