@@ -112,7 +112,8 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [leadership-between-regions](leadership-between-regions.md) | The leader's placement, failover and return | |
 | [replication-pacing](replication-pacing.md) | What a commit costs | |
 | [compact-appends](compact-appends.md) | Compact appends or partitioned groups | |
-| [replica-parts](replica-parts.md) | Dividing the replica into parts that own their state | |
+| [replica-parts](replica-parts.md) | Dividing the replica into parts that own their state | In part: what stayed, by [replica-core](replica-core.md) |
+| [replica-core](replica-core.md) | A replica without I/O, and the packages of replication | |
 | [format-activation](format-activation.md) | Wire levels, group formats and group-wide settings | In part: wire levels 1 to 3 are removed |
 
 ## Links
