@@ -9,8 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -234,7 +236,8 @@ func TestRecoveredGatewaysHoldTheUnionOfTheSurvivingHistory(t *testing.T) {
 		}
 	}
 	for index, survivor := range gateways[:2] {
-		removeHistory(survivor, fmt.Sprintf("bids/%012d", rounds[index]), fmt.Sprintf("bids/%012d", rounds[2]))
+		removeHistory(survivor)
+		d.deleteRounds(survivor, rounds[index], rounds[2])
 	}
 	recoverWithout := func(lostRound uint64, refusal string) {
 		d.startNodes(gateways...)
@@ -275,7 +278,8 @@ func TestWorkingGroupDiscardsARoundThatNoGatewayHolds(t *testing.T) {
 	d.requireFailure("nothing was changed", "admin recover --discard-lost-rounds --admin %s", gateways[0].AdminURL)
 	for _, gateway := range gateways {
 		gateway.Stop()
-		for _, name := range []string{fmt.Sprintf("bids/%012d", lostRound), "inventory", "ids"} {
+		d.deleteRounds(gateway, lostRound)
+		for _, name := range []string{"inventory", "ids"} {
 			require.NoError(t, os.RemoveAll(gateway.join("data/history/"+name)))
 		}
 	}
@@ -329,5 +333,11 @@ func (d *deployment) backUpNodes(nodes ...*operatedNode) (restoreBackups func())
 			require.NoError(d, os.Rename(node.join("backup"), node.join("data")))
 		}
 		d.startNodes(nodes...)
+	}
+}
+
+func (d *deployment) deleteRounds(gateway *operatedNode, rounds ...uint64) {
+	for _, round := range rounds {
+		require.NoError(d, segmenttest.DeleteRound(vfs.Default, gateway.join("data"), network.Round(round)))
 	}
 }

@@ -1,9 +1,12 @@
 package operationstest_test
 
 import (
-	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -20,7 +23,7 @@ func TestRecoveryRepairsAnOpenRoundFromTheOtherSurvivor(t *testing.T) {
 	}
 	d.startNodes(gateways...)
 	target := d.findRecoveryTarget(gateways)
-	d.flipBit(target.join(fmt.Sprintf("data/history/bids/%012d", round)))
+	require.NoError(t, segmenttest.FindRound(vfs.Default, target.join("data"), network.Round(round)).FlipBit(12))
 	d.recoverGroup(target, "")
 	d.requireBid(round, "kept", "--accept-incomplete")
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -96,7 +95,7 @@ func TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory(t *testing.T) {
 	blocked, resumeBackfill := context.WithCancel(n.ctx)
 	defer resumeBackfill()
 	successor.Environment.FS = errorfs.Wrap(successor.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(operation.Path, segment.GetBidsID(stored.Round).String()) {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(operation.Path, "history/bids/0") {
 			<-blocked.Done()
 		}
 		return nil

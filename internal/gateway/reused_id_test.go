@@ -12,12 +12,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -62,11 +65,11 @@ func TestBidOfALostRoundIsNotDeniedAfterItsIDIsUsedAgain(t *testing.T) {
 	}
 	devnettest.StopNodes(n.gateways...)
 	segmentName := fmt.Sprintf("history/bids/%012d", lostRound)
-	segment := requireValue(os.ReadFile(filepath.Join(n.gateways[0].Config.DataDirectory, segmentName)))(t)
+	segment := segmenttest.FindRound(vfs.Default, n.gateways[0].Config.DataDirectory, lostRound).Data
+	require.NotEmpty(t, segment)
 	for _, member := range n.gateways {
-		for _, name := range []string{segmentName, "history/ids"} {
-			require.NoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, name)))
-		}
+		require.NoError(t, segmenttest.DeleteRound(vfs.Default, member.Config.DataDirectory, lostRound))
+		require.NoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, "history/ids")))
 		member.Start()
 	}
 	requireStoredEverywhere(added)

@@ -20,7 +20,7 @@ const settlementInterval = time.Second
 
 // openStore must precede openLog, so that the store is closed after the replica that syncs it.
 func (g *gateway) openStore() (err error) {
-	if g.store, err = segment.Open(segment.Config{Directory: g.runtime.Data, Log: g.runtime.Log}); err != nil {
+	if g.store, err = segment.Open(segment.Config{Directory: g.runtime.Data, Period: g.runtime.Chain.Genesis.GetPeriod(), Log: g.runtime.Log}); err != nil {
 		return err
 	}
 	g.runtime.OnClose(g.store.Close)

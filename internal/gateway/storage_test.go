@@ -24,6 +24,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -79,7 +80,7 @@ func (n *fixture) waitForProblem(member *devnettest.InProcessNode, text string, 
 
 func TestGroupWithFullDisksRestartsAndRecoversByExpiry(t *testing.T) {
 	for name, free := range map[string]struct{ byteCount, inodeCount int64 }{
-		"bytes": {64 << 10, faultfs.Unlimited}, "inodes": {faultfs.Unlimited, 1},
+		"bytes": {64 << 10, faultfs.Unlimited}, "inodes": {faultfs.Unlimited, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			// The cases are not parallel, because two networks fill two cores.
@@ -208,11 +209,11 @@ func TestGatewaysThatCannotLookUpIDsAreNotReady(t *testing.T) {
 		member.Stop()
 	}
 	segmentName := fmt.Sprintf("history/bids/%012d", round)
-	segment := requireValue(os.ReadFile(filepath.Join(n.gateways[0].Config.DataDirectory, segmentName)))(t)
+	segment := segmenttest.FindRound(vfs.Default, n.gateways[0].Config.DataDirectory, round).Data
+	require.NotEmpty(t, segment)
 	for _, member := range n.gateways {
-		for _, name := range []string{segmentName, "history/ids"} {
-			require.NoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, name)))
-		}
+		require.NoError(t, segmenttest.DeleteRound(vfs.Default, member.Config.DataDirectory, round))
+		require.NoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, "history/ids")))
 	}
 	// While one gateway is down, it may have the round.
 	running, last := n.gateways[:len(n.gateways)-1], n.gateways[len(n.gateways)-1]

@@ -17,20 +17,20 @@ import (
 // A buffered read then fails for the block's whole folio, and so does an append to the block.
 type readErrors struct {
 	*historyTest
-	// disks has the models of each running node: one for the archive, and one for each round that was open at its start.
-	disks  map[int]map[segment.ID]*faultfs.PageCacheFS
+	// disks has the models of each running node: one for the archive, one for the pack, and one for each round that was open at its start.
+	disks  map[int]map[string]*faultfs.PageCacheFS
 	endsAt time.Time
 }
 
 func (r *readErrors) wrapDisk(index int, disk vfs.FS) vfs.FS {
-	r.disks[index] = map[segment.ID]*faultfs.PageCacheFS{}
-	ids := []segment.ID{segment.GetArchiveID(1)}
+	r.disks[index] = map[string]*faultfs.PageCacheFS{}
+	names := []string{segment.GetArchiveID(1).String(), "history/bids/000000000001-000000001024.pack"}
 	for offset := range network.Round(3) {
-		ids = append(ids, segment.GetBidsID(r.closedThrough+1+offset))
+		names = append(names, segment.GetBidsID(r.closedThrough+1+offset).String())
 	}
-	for _, id := range ids {
-		r.disks[index][id] = faultfs.NewPageCacheFS(disk, id.String())
-		disk = r.disks[index][id]
+	for _, name := range names {
+		r.disks[index][name] = faultfs.NewPageCacheFS(disk, name)
+		disk = r.disks[index][name]
 	}
 	return disk
 }
@@ -69,8 +69,8 @@ func (r *readErrors) injectFault() {
 			r.mayLackHistory[index] = true
 			r.mutex.Unlock()
 			r.Start(index)
-			for id, model := range r.disks[index] {
-				if info, err := r.GetDisk(index).Stat(getSegmentPath(id)); err == nil && info.Size() > 0 {
+			for name, model := range r.disks[index] {
+				if info, err := r.GetDisk(index).Stat("/data/" + name); err == nil && info.Size() > 0 {
 					model.BreakBlock(info.Size() - 1)
 				}
 			}
@@ -88,7 +88,7 @@ func TestHistoryUnderTransientReadErrors(t *testing.T) {
 	for seed := range *historySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runHistoryTest(t, seed, func(h *historyTest) {
-				r := &readErrors{historyTest: h, disks: map[int]map[segment.ID]*faultfs.PageCacheFS{}}
+				r := &readErrors{historyTest: h, disks: map[int]map[string]*faultfs.PageCacheFS{}}
 				h.SetDiskWrapper(r.wrapDisk)
 				h.runSteps(100, r.injectFault)
 				r.endErrors()

@@ -27,6 +27,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
@@ -136,6 +137,10 @@ func runHistoryTest(t *testing.T, seed uint64, run func(*historyTest)) {
 }
 
 func (h *historyTest) setUpGateway(index int, config *replication.Config) replication.Services {
+	// The other gateways keep a file for each round, as during an upgrade.
+	if index%3 != 1 {
+		require.NoError(h, config.Directory.RequireFormat(segment.PackFormat))
+	}
 	store, err := segment.Open(segment.Config{Directory: config.Directory, Log: config.Log})
 	require.NoError(h, err)
 	machine := bidlog.NewMachine(store)
@@ -171,11 +176,9 @@ func (h *historyTest) reportViolation(check, format string, values ...any) {
 	}
 }
 
-func getSegmentPath(id segment.ID) string { return "/data/" + id.String() }
-
-// findBid returns the offset of a bid in its round's file, or -1.
+// findBid returns the offset of a bid in its round's segment, or -1.
 func findBid(disk vfs.FS, sealed *bid.Sealed) int {
-	return findInFile(disk, getSegmentPath(segment.GetBidsID(sealed.Round)), sealed)
+	return bytes.Index(segmenttest.FindRound(disk, "/data", sealed.Round).Data, sealed.Bytes())
 }
 
 // hasBid also searches the files that were replaced because of a read error.
@@ -398,11 +401,7 @@ func (h *historyTest) damageBid(index int, acknowledged *acknowledgedBid) {
 		return
 	}
 	acknowledged.damagedAt, h.mayLackHistory[index] = index, true
-	file, err := h.GetDisk(index).OpenReadWrite(getSegmentPath(segment.GetBidsID(acknowledged.Round)),
-		vfs.WriteCategoryUnspecified)
-	require.NoError(h, err)
-	_, err = file.WriteAt([]byte{acknowledged.Bytes()[0] ^ 1}, int64(offset))
-	require.NoError(h, errors.Join(err, file.Sync(), file.Close()))
+	require.NoError(h, segmenttest.FindRound(h.GetDisk(index), "/data", acknowledged.Round).FlipBit(offset))
 }
 
 // damageReplica cuts a gateway's power and flips a bit of its Raft log or state. Node 0 also loses that file's parity.

@@ -50,7 +50,7 @@ func replaceDisk(t *testing.T, replica *bidlogtest.Replica, fileSystem vfs.FS, s
 // flipBit damages a random file of the history.
 func (m *model) flipBit(replica *bidlogtest.Replica) {
 	var paths []string
-	for _, subdirectory := range []string{"history/bids", "history/archive", "history/ids"} {
+	for _, subdirectory := range []string{"history/bids", "history/archive", "history/ids", "history/pack-indexes"} {
 		names, err := replica.Directory.ListFiles(subdirectory)
 		require.NoError(m.t, err)
 		if len(names) > 0 {
@@ -62,7 +62,18 @@ func (m *model) flipBit(replica *bidlogtest.Replica) {
 	}
 }
 
+// runWithEachLayout runs test once with a file for each round, and once with packs from some step on.
+func runWithEachLayout(t *testing.T, test func(t *testing.T, directoryFormat uint32)) {
+	for _, format := range []uint32{bidlog.SegmentFormat, segment.PackFormat} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { test(t, format) })
+	}
+}
+
 func TestReplicaAnswersLikeTheModelUnderRandomFaults(t *testing.T) {
+	runWithEachLayout(t, testRandomFaults)
+}
+
+func testRandomFaults(t *testing.T, directoryFormat uint32) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m, disk := newModel(t, seed), faultfs.NewCrashFS(seed)
@@ -73,6 +84,9 @@ func TestReplicaAnswersLikeTheModelUnderRandomFaults(t *testing.T) {
 			for step := range 400 {
 				if m.commitCommand(); step == activationStep {
 					m.Activate()
+				}
+				if step >= activationStep+int(seed%3)*40 {
+					require.NoError(t, replica.Directory.RequireFormat(directoryFormat))
 				}
 				switch m.random.IntN(40) {
 				case 0, 1, 2, 3:
@@ -126,7 +140,9 @@ func TestReplicaAnswersLikeTheModelUnderRandomFaults(t *testing.T) {
 
 // The workload covers the legacy format, the activation, the migration, new rounds and expiry.
 // The recovered replica gets no help from a peer: it has its disk, its flushed state and the log.
-func TestPowerLossAtEveryWriteLosesNothing(t *testing.T) {
+func TestPowerLossAtEveryWriteLosesNothing(t *testing.T) { runWithEachLayout(t, testPowerLosses) }
+
+func testPowerLosses(t *testing.T, directoryFormat uint32) {
 	for seed := range (*seedCount + 5) / 6 {
 		m := newModel(t, seed)
 		type crash struct {
@@ -140,6 +156,8 @@ func TestPowerLossAtEveryWriteLosesNothing(t *testing.T) {
 			for step := range 130 {
 				if m.commitCommand(); step == 30 {
 					m.Activate()
+				} else if step == 55 {
+					require.NoError(t, replica.Directory.RequireFormat(directoryFormat))
 				}
 				if replica.CatchUp(); step%25 == 24 {
 					require.NoError(t, replica.History.Sync())

@@ -3,6 +3,7 @@ package bidlog
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -115,7 +116,7 @@ func (m *Machine) copyRound(legacy legacyRound, remainingBytes *int) error {
 	return legacy.seekBids(prefixBody, indexes, func(_, value []byte) error {
 		sealed, err := bid.Parse(value)
 		if err == nil {
-			_, err = m.store.AppendBid(sealed, points[0][coordinateSize:], idindex.ComputeKey(sealed.Trader, sealed.ID))
+			_, err = m.store.AppendBid(sealed, points[0][coordinateSize:], time.Time{}, idindex.ComputeKey(sealed.Trader, sealed.ID))
 		}
 		points = points[1:]
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -163,7 +164,7 @@ func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrd
 
 func (m *Machine) writeBid(batch *pebble.Batch, item appendItem, key idindex.Key, open *openRound) (sequence uint64, err error) {
 	if !open.isLegacy {
-		return m.store.AppendBid(item.sealed, item.coordinate, key)
+		return m.store.AppendBid(item.sealed, item.coordinate, time.Time{}, key)
 	}
 	point := joinPoint(&item.sealed.Point, item.coordinate)
 	err = writeLegacyBid(batch, legacyItem{item.sealed, item.sealed.ComputeHash(), point[:]}, open.bidCount-1)

@@ -40,10 +40,8 @@ func TestBackfillPausesAroundEachTrigger(t *testing.T) {
 }
 
 func TestNewestRoundsComeFirst(t *testing.T) {
-	missing := segment.Rounds{Bids: roundset.New(1024, 1026), Archive: roundset.New(1, 2048)}
-	require.Equal(t, []segment.ID{
-		segment.GetArchiveID(1025), segment.GetBidsID(1026), segment.GetBidsID(1025), segment.GetArchiveID(1), segment.GetBidsID(1024),
-	}, slices.Collect(orderByRound(missing)))
+	missing := segment.Rounds{Bids: roundset.New(1024, 1026), Archive: roundset.New(3073, 4096)}
+	require.Equal(t, []segment.ID{segment.GetArchiveID(3073), segment.GetArchiveID(1025), segment.GetArchiveID(1)}, slices.Collect(iterateSpans(missing)))
 }
 
 func TestCallsGoToTheLeastBusySourceThatWorks(t *testing.T) {
@@ -99,15 +97,20 @@ func FuzzServeChunk(f *testing.F) {
 	service, _ := newConnectedService(cluster.Leader, nil)
 	request, err := binary.Append(nil, binary.BigEndian, chunkRequest{segment.GetBidsID(5), 0, 1 << 20})
 	require.NoError(f, err)
-	chunk, err := service.serveChunk(request)
+	wholeRound, err := service.serveChunk(request)
 	require.NoError(f, err)
-	require.NotEmpty(f, chunk)
+	require.NotEmpty(f, wholeRound)
 	f.Add(request)
 	f.Add(request[1:])
-	f.Add(append(request, rawMarker))
+	f.Add(append(slices.Clone(request), rawMarker))
+	f.Add(append(request, batchMarker, 0, 0, 0, 0, 0, 0, 0, 5, 0, 0, 1, 0))
 	f.Fuzz(func(t *testing.T, request []byte) {
 		chunk, _ := service.serveChunk(request) // Most requests are invalid.
-		require.Contains(t, string(chunk), string(chunk))
+		if size := binary.Size(chunkRequest{}); len(request) > size && request[size] == batchMarker {
+			require.LessOrEqual(t, len(chunk), segment.MaxChunkSize)
+		} else {
+			require.Contains(t, string(wholeRound), string(chunk))
+		}
 	})
 }
 

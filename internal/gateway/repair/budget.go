@@ -81,7 +81,24 @@ func (t *sourceTable) acquire(candidates []network.Identity) (chosen network.Ide
 	source := t.sources[chosen]
 	source.callCount++
 	t.sources[chosen] = source
-	return chosen, minChunkSize + uint32(source.roundTrip.Seconds()*workerBytesPerSecond)
+	return chosen, source.getChunkSize()
+}
+
+func (s sourceState) getChunkSize() uint32 {
+	return minChunkSize + uint32(s.roundTrip.Seconds()*workerBytesPerSecond)
+}
+
+// getBatchSize returns the chunk size of the nearest source, because a batch is planned before its source is chosen.
+func (t *sourceTable) getBatchSize() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var nearest sourceState
+	for _, source := range t.sources {
+		if source.roundTrip > 0 && (nearest.roundTrip == 0 || source.roundTrip < nearest.roundTrip) {
+			nearest = source
+		}
+	}
+	return uint64(min(nearest.getChunkSize(), segment.MaxChunkSize))
 }
 
 func (t *sourceTable) release(identity network.Identity, hasSucceeded bool, duration time.Duration) {

@@ -85,6 +85,8 @@ const (
 	strictMarker
 	// appliedMarker is rawMarker without the refusal. A gateway below wire level 5 refuses it as malformed.
 	appliedMarker
+	// batchMarker selects Store.ReadRounds, whose argument follows it.
+	batchMarker
 )
 
 func (s *Repairer) handleCall(kind transport.Kind, serve func(request []byte) ([]byte, error)) {
@@ -106,7 +108,9 @@ func (s *Repairer) serveInventory([]byte) ([]byte, error) {
 func (s *Repairer) serveChunk(data []byte) ([]byte, error) {
 	var request chunkRequest
 	var marker byte
-	if size := binary.Size(request); len(data) == size+1 && rawMarker <= data[size] && data[size] <= appliedMarker {
+	if size := binary.Size(request); len(data) > size && data[size] == batchMarker {
+		return s.serveBatch(data[size+1:])
+	} else if len(data) == size+1 && rawMarker <= data[size] && data[size] <= appliedMarker {
 		data, marker = data[:size], data[size]
 	}
 	if size, err := binary.Decode(data, binary.BigEndian, &request); err != nil || size != len(data) {

@@ -13,8 +13,6 @@ package repair
 
 import (
 	"context"
-	"errors"
-	"iter"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -124,100 +122,6 @@ func (s *Repairer) Run(ctx context.Context) error {
 		return nil
 	})
 	return tasks.Wait()
-}
-
-func (s *Repairer) runBackfill(ctx context.Context) error {
-	var failed failureSet
-	for attemptCount := 0; ctx.Err() == nil; {
-		changed, missing := s.store.WatchMissing(), s.store.GetMissing()
-		if !missing.IsEmpty() {
-			if !s.runPass(ctx, missing, &failed) {
-				continue
-			}
-			if err := s.store.Sync(); err != nil {
-				return err
-			}
-		}
-		if failed.lastError == nil {
-			attemptCount = 0
-		} else if attemptCount++; attemptCount > 1 && attemptCount&(attemptCount-1) == 0 {
-			s.config.Log.Warn("no reachable gateway could supply a part of the history",
-				"segment_count", len(failed.ids), "attempt_count", attemptCount, "error", failed.lastError)
-		}
-		s.lostRounds.Store(new(failed.lostRounds))
-		s.indexLostRounds(ctx)
-		failed.ids, failed.lastError, failed.lostRounds = nil, nil, nil
-		wakeup.Wait(ctx, changed, retryInterval)
-	}
-	return nil
-}
-
-// failureSet holds the segments that are not tried again until all others have been.
-type failureSet struct {
-	mutex     sync.Mutex
-	ids       map[segment.ID]bool
-	lastError error
-	// lostRounds holds the rounds of those segments that no member has.
-	lostRounds roundset.Set
-}
-
-func (f *failureSet) add(id segment.ID, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.ids == nil {
-		f.ids = map[segment.ID]bool{}
-	}
-	f.ids[id], f.lastError = true, err
-	if errors.Is(err, segment.ErrNoCopy) {
-		f.lostRounds = f.lostRounds.Union(roundset.Set{id.GetRounds()})
-	}
-}
-
-func (f *failureSet) contains(id segment.ID) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.ids[id]
-}
-
-// runPass repairs missing, newest first, for up to maxPassDuration. It reports whether it reached the end.
-func (s *Repairer) runPass(ctx context.Context, missing segment.Rounds, failed *failureSet) bool {
-	var workers errgroup.Group
-	workers.SetLimit(workerCount)
-	defer func() { _ = workers.Wait() }() // The workers return no error.
-	deadline := time.Now().Add(maxPassDuration)
-	for id := range orderByRound(missing) {
-		// The repair of an archive segment also completes its rounds without bids.
-		if failed.contains(id) || !s.store.GetMissing().Contains(id) {
-			continue
-		}
-		workers.Go(func() error {
-			if err := s.repairOrSalvage(ctx, id, s.pauseForTriggers(s.newFetch(id))); err != nil {
-				failed.add(id, err)
-			}
-			return nil
-		})
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
-}
-
-// orderByRound yields each archive segment just before the rounds that it describes. Archives of
-// a year would otherwise delay the newest bids, and their empty rounds would fragment the missing set.
-func orderByRound(missing segment.Rounds) iter.Seq[segment.ID] {
-	return func(yield func(segment.ID) bool) {
-		for round := max(missing.Bids.GetHighest(), missing.Archive.GetHighest()); round > 0; {
-			span := segment.GetArchiveID(round).GetRounds()
-			part := segment.Rounds{Bids: missing.Bids.IntersectRange(span), Archive: missing.Archive.IntersectRange(span)}
-			for id := range part.All() {
-				if !yield(id) {
-					return
-				}
-			}
-			round = span.First - 1
-		}
-	}
 }
 
 // fetchForRead is outside the budget.

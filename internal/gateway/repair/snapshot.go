@@ -101,6 +101,7 @@ func (s *Repairer) prefetchRounds(
 			continue
 		}
 		if err == nil {
+			s.prefetchBatches(ctx, resolved, settled.IntersectRange(id.GetRounds()))
 			err = s.prefetchSegments(ctx, resolved, voters, required.Contains)
 		}
 		if err != nil {
@@ -108,6 +109,22 @@ func (s *Repairer) prefetchRounds(
 		}
 	}
 	return nil
+}
+
+// prefetchBatches leaves the rounds that it cannot fetch to prefetchSegments.
+func (s *Repairer) prefetchBatches(ctx context.Context, resolved segment.View, rounds roundset.Set) {
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	for _, batch := range s.store.PlanPrefetchBatches(resolved, rounds, s.sources.getBatchSize()) {
+		workers.Go(func() error {
+			s.fetchBatch(ctx, batch)
+			for id := range (segment.Rounds{Bids: batch.GetWritten()}).All() {
+				s.prefetched.Store(id, resolved.Extents[id])
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // The workers return no error.
 }
 
 // prefetchSegments fetches the required segments among those whose extents are in view.

@@ -3,6 +3,7 @@ package repair
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -41,7 +42,7 @@ func (m *testMember) appendSupersededBid(round network.Round) network.Hash {
 	g := m.group
 	submission := g.SealMany(g.NewSealer(round).Encapsulate(g.DeriveKey("trader")), 1)[0]
 	sealed := submission.Sealed
-	_, err := m.History.AppendBid(sealed, submission.Point[len(submission.Point)/2:], idindex.ComputeKey(sealed.Trader, sealed.ID))
+	_, err := m.History.AppendBid(sealed, submission.Point[len(submission.Point)/2:], time.Time{}, idindex.ComputeKey(sealed.Trader, sealed.ID))
 	require.NoError(g.t, err)
 	return submission.Hash
 }

@@ -3,8 +3,10 @@ package segment
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -21,6 +23,8 @@ type Bid struct {
 	Hash  network.Hash
 	// Coordinate is the second half of the decoded U.
 	Coordinate []byte
+	// ReceivedAt is the clock of the gateway that admitted the bid, at its arrival. It is zero if the log has no such time.
+	ReceivedAt time.Time
 }
 
 // ParsePayload sets the fields that a record holds, which are all but Index and Hash.
@@ -28,11 +32,25 @@ func (b *Bid) ParsePayload(payload []byte) error {
 	if len(payload) < coordinateSize {
 		return fmt.Errorf("bid record has %d bytes, expected more than %d", len(payload), coordinateSize)
 	}
-	sealed, err := bid.Parse(payload[coordinateSize:])
-	if err == nil {
-		b.Sealed, b.Coordinate = *sealed, payload[:coordinateSize]
+	receiptTime, encoded := splitBidPayload(payload)
+	sealed, err := bid.Parse(encoded)
+	if err != nil {
+		return err
 	}
-	return err
+	b.Sealed, b.Coordinate, b.ReceivedAt = *sealed, payload[:coordinateSize], time.Time{}
+	if len(receiptTime) > 0 {
+		b.ReceivedAt = time.Unix(0, int64(binary.BigEndian.Uint64(receiptTime)&^receiptTimeFlag))
+	}
+	return nil
+}
+
+// getRecordSize returns the size of the bid's record, with its header.
+func (b *Bid) getRecordSize() uint64 {
+	size := RecordHeaderSize + coordinateSize + len(b.Bytes())
+	if !b.ReceivedAt.IsZero() {
+		size += receiptTimeSize
+	}
+	return uint64(size)
 }
 
 // scanBids visits the bids from index first to end, exclusive, until visit returns false.
@@ -49,9 +67,10 @@ func (r *segmentReader) scanBids(loaded *table, first, end uint64, visit func(*B
 }
 
 // ReadRoundSize returns the number of bids in round and their sealed size, whether or not this disk holds them.
+// The size includes any receipt times, but never exceeds that of as many largest bids, which clients check.
 func (s *Store) ReadRoundSize(ctx context.Context, round network.Round) (bidCount, byteCount uint64, err error) {
 	extent, err := s.findExtent(ctx, GetBidsID(round))
-	return extent.Count, extent.Size - extent.Count*uint64(RecordHeaderSize+coordinateSize), err
+	return extent.Count, min(extent.Size-extent.Count*uint64(RecordHeaderSize+coordinateSize), extent.Count*uint64(bid.MaxSealedSize)), err
 }
 
 // ReadBidHashes returns the hashes of the bids of round from firstIndex on. The caller must not modify them.

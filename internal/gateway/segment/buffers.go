@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -143,6 +145,8 @@ func (b *appendBuffers) startSync() (ids []ID) {
 	for id, buffered := range b.tails {
 		ids, buffered.isDirty = append(ids, id), false
 	}
+	// A range of rounds is then nearly contiguous in its pack.
+	slices.SortFunc(ids, func(left, right ID) int { return cmp.Compare(left.Round, right.Round) })
 	return ids
 }
 

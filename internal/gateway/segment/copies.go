@@ -53,6 +53,9 @@ func (s *Store) readRaw(id ID, offset uint64, maxBytes int, isStrict bool) ([]by
 	if maxBytes <= 0 || maxBytes > 2*MaxChunkSize || offset > math.MaxInt64-2*MaxChunkSize {
 		return nil, fmt.Errorf("read %s: offset %d or maxBytes %d is out of range", id, offset, maxBytes)
 	}
+	if isStrict && s.files.mayHaveHiddenBytes(id) {
+		return nil, fmt.Errorf("read %s: %w: its pack may have more chunks", id, ErrUnreadable)
+	}
 	// The buffer comes first, because its bytes move to the file.
 	end := s.buffers.getEnd(id)
 	if size, err := s.files.measureSize(id); err == nil {

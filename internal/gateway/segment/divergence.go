@@ -104,7 +104,7 @@ func (s *Store) pruneDivergence() error {
 // mayExceedExtent reports whether the file of an archive segment or an unsettled round may continue past the applied state.
 func (s *Store) mayExceedExtent(id ID) bool {
 	size, err := s.files.measureSize(id)
-	return !errors.Is(err, datadir.ErrNotFound) && (err != nil || size > s.GetExtent(id).Size)
+	return s.files.mayHaveHiddenBytes(id) || !errors.Is(err, datadir.ErrNotFound) && (err != nil || size > s.GetExtent(id).Size)
 }
 
 // measureCurrentSize returns how many bytes at the start of a file a salvage may take for the current history's.

@@ -1,15 +1,20 @@
 package segment
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/pack"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -17,8 +22,12 @@ import (
 )
 
 const (
-	bidsDirectory    = "bids"
-	archiveDirectory = "archive"
+	bidsDirectory      = "bids"
+	archiveDirectory   = "archive"
+	packIndexDirectory = "pack-indexes"
+
+	// PackFormat is the first format of a data directory in which rounds share files. No earlier version starts on such a directory.
+	PackFormat = 5
 )
 
 func (k Kind) getSubdirectory() string {
@@ -36,17 +45,23 @@ func getFileName(root string, id ID) string {
 
 // fileSet stores each segment as a sparse sequence of bytes. It interprets no record and knows no replicated state.
 // It is safe for concurrent use.
+//
+// A round is in a pack unless it has a file of its own. Rounds get their own files until the directory has PackFormat,
+// because the gateway can be downgraded until then. Those files are never converted: they are used until they expire.
 type fileSet struct {
 	directory *datadir.Directory
 	root      string
 	// reportReplaced is called when keepOriginal has given a segment holes.
 	reportReplaced func(ID)
 
+	packs *pack.Set
+	// usesPacks changes only while no write is choosing a file.
+	usesPacks atomic.Bool
 	unsynced  unsyncedFiles
 	originals originalFiles
 	// hasNewWrites is true if a file may have been created since the directories were synced.
 	hasNewWrites atomic.Bool
-	// replacementMutex keeps writes out while keepOriginal replaces a file.
+	// replacementMutex keeps writes out while keepOriginal replaces a file, or usesPacks changes.
 	replacementMutex sync.RWMutex
 	writebackDue     chan struct{}
 
@@ -56,10 +71,26 @@ type fileSet struct {
 }
 
 func newFileSet(config Config) *fileSet {
-	return &fileSet{
+	f := &fileSet{
 		directory: config.Directory, root: cmp.Or(config.Root, DefaultRoot),
 		unsynced: unsyncedFiles{files: map[ID]*unsyncedFile{}}, writebackDue: make(chan struct{}, 1),
 	}
+	f.setPackRoundCount(pack.ComputeRoundCount(config.Period))
+	return f
+}
+
+func (f *fileSet) setPackRoundCount(roundCount uint64) {
+	f.packs = pack.NewSet(pack.Config{
+		Directory: f.directory, PackDirectory: f.getName(bidsDirectory), IndexDirectory: f.getName(packIndexDirectory), RoundCount: roundCount,
+	})
+}
+
+// close leaves any writes unsynced.
+func (f *fileSet) close() {
+	for _, id := range f.unsynced.listSegments(0) {
+		f.unsynced.abandonFile(id)
+	}
+	f.packs.Close()
 }
 
 // getName returns the name in the data directory of a file or subdirectory of the store.
@@ -77,13 +108,13 @@ func (f *fileSet) createDirectories() error {
 // sync makes all earlier writes durable. Neither it nor syncFiles may be called concurrently.
 func (f *fileSet) sync() error {
 	hasNewWrites := f.hasNewWrites.Swap(false)
-	if err := f.syncFiles(0); err != nil || !hasNewWrites {
+	if err := errors.Join(f.syncFiles(0), f.packs.Sync()); err != nil || !hasNewWrites {
 		return err
 	}
 	return errors.Join(f.directory.SyncDirectory(f.getName(bidsDirectory)), f.directory.SyncDirectory(f.getName(archiveDirectory)))
 }
 
-// syncFiles syncs the contents of the files with at least minByteCount unsynced bytes.
+// syncFiles syncs the contents of the segments' own files with at least minByteCount unsynced bytes.
 func (f *fileSet) syncFiles(minByteCount int) error {
 	return runConcurrently(f.unsynced.listSegments(minByteCount), func(id ID) error {
 		return f.recordFailure(id, f.unsynced.syncFile(id))
@@ -98,19 +129,70 @@ type segmentFile interface {
 
 // openFile fails with datadir.ErrNotFound if no byte of the segment is stored, as does measureSize.
 func (f *fileSet) openFile(id ID) (segmentFile, error) {
-	return f.directory.FS.Open(f.directory.Join(f.getFileName(id)))
+	file, err := f.directory.FS.Open(f.directory.Join(f.getFileName(id)))
+	if id.Kind == KindBids && errors.Is(err, datadir.ErrNotFound) {
+		return f.packs.OpenRound(id.Round)
+	}
+	return file, err
+}
+
+func (f *fileSet) statOwnFile(id ID) (vfs.FileInfo, error) {
+	return f.directory.FS.Stat(f.directory.Join(f.getFileName(id)))
 }
 
 func (f *fileSet) measureSize(id ID) (uint64, error) {
-	info, err := f.directory.FS.Stat(f.directory.Join(f.getFileName(id)))
-	if err != nil {
-		return 0, err
+	info, err := f.statOwnFile(id)
+	if err == nil {
+		return uint64(info.Size()), nil
 	}
-	return uint64(info.Size()), nil
+	if id.Kind == KindBids && errors.Is(err, datadir.ErrNotFound) {
+		if packed, err := f.packs.StatRound(id.Round); err != nil || packed.Size > 0 {
+			return packed.Size, err
+		}
+	}
+	return 0, err
+}
+
+// findFileName returns the name of the file that holds the segment, or that would.
+func (f *fileSet) findFileName(id ID) string {
+	if _, err := f.statOwnFile(id); id.Kind == KindBids && errors.Is(err, datadir.ErrNotFound) && f.directory.GetFormat() >= PackFormat {
+		return f.packs.GetPackName(id.Round)
+	}
+	return f.getFileName(id)
+}
+
+// mayHaveHiddenBytes reports whether a read error may hide bytes of the segment that read as holes or as its end.
+func (f *fileSet) mayHaveHiddenBytes(id ID) bool {
+	if id.Kind != KindBids {
+		return false
+	}
+	packed, err := f.packs.StatRound(id.Round)
+	return err != nil || packed.MayHaveMore
+}
+
+// isPacked reports whether the next write to the segment goes to a pack. It requires replacementMutex.
+func (f *fileSet) isPacked(id ID) (bool, error) {
+	if id.Kind != KindBids {
+		return false, nil
+	}
+	if _, err := f.statOwnFile(id); !errors.Is(err, datadir.ErrNotFound) {
+		return false, err
+	}
+	if f.usesPacks.Load() {
+		return true, nil
+	}
+	// A directory that has lost its binding has lost its format too, for a moment. A new file would hide the packed bytes.
+	packed, err := f.packs.StatRound(id.Round)
+	return packed != pack.RoundInfo{}, err
 }
 
 // writeRange writes data to a segment, for the next sync to make durable.
 func (f *fileSet) writeRange(id ID, offset uint64, data []byte) error {
+	if !f.usesPacks.Load() && f.directory.GetFormat() >= PackFormat {
+		f.replacementMutex.Lock()
+		f.usesPacks.Store(true)
+		f.replacementMutex.Unlock()
+	}
 	isWritebackDue, err := f.writeFile(id, offset, data, true)
 	if errors.Is(err, ErrUnreadable) {
 		if err = f.keepOriginal(id); err == nil {
@@ -139,6 +221,12 @@ func (f *fileSet) recordFailure(id ID, err error) error {
 func (f *fileSet) writeFile(id ID, offset uint64, data []byte, isStrict bool) (isWritebackDue bool, err error) {
 	f.replacementMutex.RLock()
 	defer f.replacementMutex.RUnlock()
+	if isPacked, err := f.isPacked(id); err != nil {
+		return false, err
+	} else if isPacked {
+		unsyncedByteCount, err := f.packs.WriteRange(id.Round, offset, data)
+		return unsyncedByteCount >= writebackSize || f.packs.HasManyUnsyncedPacks(), err
+	}
 	file, err := f.directory.FS.OpenReadWrite(f.directory.Join(f.getFileName(id)), datadir.CategoryBulk)
 	if err != nil {
 		return false, err
@@ -165,15 +253,19 @@ func (f *fileSet) listRounds(subdirectory string) (rounds []network.Round, err e
 	return rounds, err
 }
 
-// listSegments returns the selected ones among the segments that have a file.
+// listSegments returns the selected ones among the segments of which any byte may be stored.
 func (f *fileSet) listSegments(isSelected func(ID) bool) (Rounds, error) {
-	var segments Rounds
+	packed, err := f.packs.ListRounds(func(round network.Round) bool { return isSelected(GetBidsID(round)) })
+	if err != nil {
+		return Rounds{}, err
+	}
+	segments := Rounds{Bids: roundset.CollectRounds(packed)}
 	for _, kind := range []Kind{KindBids, KindArchive} {
 		rounds, err := f.listRounds(f.getName(kind.getSubdirectory()))
 		if err != nil {
 			return Rounds{}, err
 		}
-		var selected []roundset.Set
+		selected := []roundset.Set{*segments.getSet(kind)}
 		for _, round := range rounds {
 			if id := (ID{kind, round}); round > 0 && isSelected(id) {
 				selected = append(selected, roundset.Set{id.GetRounds()})
@@ -182,6 +274,45 @@ func (f *fileSet) listSegments(isSelected func(ID) bool) (Rounds, error) {
 		*segments.getSet(kind) = roundset.FindCovered(selected, 1)
 	}
 	return segments, nil
+}
+
+// copyRound writes a round to a durable file in subdirectory, with zeros for what it cannot read. readErr is the cause of those.
+func (f *fileSet) copyRound(id ID, subdirectory string) (readErr, writeErr error) {
+	size, readErr := f.measureSize(id)
+	if readErr != nil {
+		return readErr, nil
+	}
+	source, readErr := f.openFile(id)
+	if readErr != nil {
+		return readErr, nil
+	}
+	defer source.Close()
+	writeErr = f.directory.ModifyFile(path.Join(subdirectory, formatRound(id.Round)), func(target vfs.File) error {
+		output, buffer := bufio.NewWriterSize(target, readSize), make([]byte, datadir.BlockSize)
+		for offset := uint64(0); offset < size; offset += datadir.BlockSize {
+			block := buffer[:min(datadir.BlockSize, size-offset)]
+			if count, err := source.ReadAt(block, int64(offset)); count < len(block) {
+				readErr = err
+				clear(block[count:])
+			}
+			_, _ = output.Write(block) // Flush returns the error.
+		}
+		return errors.Join(output.Flush(), target.Sync())
+	})
+	return readErr, cmp.Or(writeErr, f.directory.SyncDirectory(subdirectory))
+}
+
+// moveRound makes a round a file in subdirectory, and leaves it without bytes here. The caller syncs both directories.
+// readErr is that of copyRound. The blocks that it is about stay in their pack until that expires.
+func (f *fileSet) moveRound(id ID, subdirectory string) (readErr, writeErr error) {
+	writeErr = f.directory.FS.Rename(f.directory.Join(f.getFileName(id)), f.directory.Join(subdirectory, formatRound(id.Round)))
+	if errors.Is(writeErr, datadir.ErrNotFound) {
+		readErr, writeErr = f.copyRound(id, subdirectory)
+	}
+	if writeErr == nil {
+		writeErr = f.packs.DeleteRound(id.Round)
+	}
+	return readErr, f.recordFailure(id, writeErr)
 }
 
 func (f *fileSet) lowerRemovedThrough(round network.Round) {

@@ -149,8 +149,8 @@ func (s *Store) moveRound(id ID, subdirectory string, copyErr error) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	if err := directory.FS.Rename(directory.Join(s.files.getFileName(id)), target); err != nil {
-		return s.files.recordFailure(id, err)
+	if _, err := s.files.moveRound(id, subdirectory); err != nil {
+		return err
 	}
 	defer func() { _ = s.markDamaged(id, copyErr) }() // It may have expired.
 	if err := directory.SyncDirectory(subdirectory); err != nil {

@@ -164,7 +164,7 @@ func (x *Index) indexRound(ctx context.Context, round network.Round) (roundset.S
 	var offset uint64
 	err := x.segments.ScanBids(ctx, round, 0, func(stored *Bid) bool {
 		x.ids.Add(idindex.ComputeKey(stored.Trader, stored.ID), idindex.Location{Round: round, Offset: offset})
-		offset += uint64(RecordHeaderSize + coordinateSize + len(stored.Bytes()))
+		offset += stored.getRecordSize()
 		return ctx.Err() == nil
 	})
 	var empty roundset.Set

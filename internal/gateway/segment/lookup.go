@@ -125,7 +125,7 @@ func (x *Index) readRecord(ctx context.Context, name BidName, location idindex.L
 	id := GetBidsID(location.Round)
 	readBid := func(reader *segmentReader, extent Extent) error {
 		// The index can be ahead of the state after a restart, and the range is then empty.
-		end := min(location.Offset+uint64(RecordHeaderSize+coordinateSize+bid.MaxSealedSize), extent.Size)
+		end := min(location.Offset+uint64(RecordHeaderSize+coordinateSize+receiptTimeSize+bid.MaxSealedSize), extent.Size)
 		return reader.scan(location.Offset, end, func(_ uint64, payload []byte) bool {
 			var stored Bid
 			if stored.ParsePayload(payload) == nil && name.Trader == stored.Trader && name.ID == stored.ID {

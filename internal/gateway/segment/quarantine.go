@@ -9,8 +9,6 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -45,36 +43,36 @@ func (q quarantine) listDirectories(suffix string) (found []string, _ error) {
 func (q quarantine) moveRounds(forkID uint64, isSelected func(ID) bool) error {
 	files, directory, name := q.files, q.files.directory, q.newDirectoryName(formatForkSuffix(forkID))
 	q.log.Warn("this gateway may have bids that the rebuilt group lacks; setting their rounds aside", "directory", directory.Join(name))
-	rounds, err := files.listRounds(files.getName(bidsDirectory))
+	selected, err := files.listSegments(isSelected)
 	if err := errors.Join(err, directory.MakeDirectory(name), files.syncFiles(0)); err != nil {
 		return err
 	}
-	for _, round := range rounds {
-		if id := GetBidsID(round); isSelected(id) {
-			err = errors.Join(err, directory.FS.Rename(directory.Join(files.getFileName(id)), directory.Join(name, formatRound(round))))
+	for round := range selected.Bids.All() {
+		if readErr, err := files.moveRound(GetBidsID(round), name); err != nil {
+			return err
+		} else if readErr != nil {
+			q.log.Warn("a round is set aside without its unreadable bytes, which stay in its pack", "round", round, "error", readErr)
 		}
 	}
-	return directory.RecordFailure(errors.Join(err, directory.SyncDirectory(name), directory.SyncDirectory(files.getName(bidsDirectory))))
+	return errors.Join(directory.SyncDirectory(name), files.packs.Sync(), directory.SyncDirectory(files.getName(bidsDirectory)))
 }
 
 // copyRounds copies the selected rounds to a new directory, and calls handleFailure for each that it cannot copy.
 func (q quarantine) copyRounds(isSelected func(ID) bool, handleFailure func(id ID, subdirectory string, cause error) error) error {
 	files, directory, name := q.files, q.files.directory, q.newDirectoryName("")
-	rounds, err := files.listRounds(files.getName(bidsDirectory))
-	for i := 0; i < len(rounds) && err == nil; i++ {
-		id := GetBidsID(rounds[i])
-		if !isSelected(id) {
-			continue
+	selected, err := files.listSegments(isSelected)
+	for round := range selected.Bids.All() {
+		q.log.Warn("this gateway may have bids that the rebuilt group lacks; copying their round", "path", directory.Join(name, formatRound(round)))
+		if err := directory.MakeDirectory(name); err != nil {
+			return err
 		}
-		source, target := directory.Join(files.getFileName(id)), directory.Join(name, formatRound(id.Round))
-		q.log.Warn("this gateway may have bids that the rebuilt group lacks; copying their round", "path", target)
-		if err = directory.MakeDirectory(name); err != nil {
-			break
+		readErr, err := files.copyRound(GetBidsID(round), name)
+		if err == nil && readErr != nil {
+			err = handleFailure(GetBidsID(round), name, readErr)
 		}
-		if copyErr := vfs.Copy(directory.FS, source, target); copyErr != nil {
-			err = handleFailure(id, name, copyErr)
+		if err != nil {
+			return err
 		}
-		err = errors.Join(err, directory.SyncDirectory(name))
 	}
 	return err
 }

@@ -1,10 +1,12 @@
 package segment
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"errors"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -96,24 +98,23 @@ func (r *remover) removeRounds(ctx context.Context, removedThrough network.Round
 	if marker.through > 0 && time.Since(r.listedAt) >= listingInterval {
 		r.quarantine.removeRounds(marker.through)
 	}
-	rounds, err := r.listRemovalCandidates(removedThrough, marker.through)
-	for i := 0; i < len(rounds) && err == nil; i++ {
-		if err = ctx.Err(); err == nil {
-			r.files.unsynced.abandonFile(GetBidsID(rounds[i])) // An open file keeps its space.
-			err = r.files.directory.RemoveFile(r.files.getFileName(GetBidsID(rounds[i])))
-		}
-	}
-	return err
-}
-
-func (r *remover) listRemovalCandidates(after, through network.Round) (rounds []network.Round, err error) {
-	if through == 0 || through <= after+maxBlindRemovals && time.Since(r.listedAt) < listingInterval {
-		for round := after + 1; round <= through; round++ {
-			rounds = append(rounds, round)
-		}
-		return rounds, nil
+	through := marker.through
+	if through == 0 || through <= removedThrough+maxBlindRemovals && time.Since(r.listedAt) < listingInterval {
+		expired := roundset.New(removedThrough+1, through)
+		return errors.Join(r.files.packs.RemoveExpired(ctx, removedThrough+1, through), r.removeOwnFiles(ctx, expired))
 	}
 	r.listedAt = time.Now()
-	rounds, err = r.files.listRounds(r.files.getName(bidsDirectory))
-	return slices.DeleteFunc(rounds, func(round network.Round) bool { return round > through }), err
+	rounds, err := r.files.listRounds(r.files.getName(bidsDirectory))
+	expired := roundset.CollectRounds(rounds).Intersect(roundset.New(1, through))
+	return errors.Join(err, r.files.packs.RemoveAllExpired(ctx, through), r.removeOwnFiles(ctx, expired))
+}
+
+func (r *remover) removeOwnFiles(ctx context.Context, rounds roundset.Set) error {
+	for round := range rounds.All() {
+		r.files.unsynced.abandonFile(GetBidsID(round)) // An open file keeps its space.
+		if err := cmp.Or(ctx.Err(), r.files.directory.RemoveFile(r.files.getFileName(GetBidsID(round)))); err != nil {
+			return err
+		}
+	}
+	return nil
 }

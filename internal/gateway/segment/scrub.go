@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/pack"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
@@ -18,6 +19,8 @@ const (
 	scrubBytesPerSecond = 8 << 20
 	// A small file counts as this many bytes, which bounds the seeks.
 	minScrubCharge = 128 << 10
+	// A pack has up to a few thousand headers, each of which costs a seek.
+	packScrubPause = time.Second
 	// The first pass starts soon, because damage often comes with a restart.
 	firstScrubDelay = 10 * time.Second
 	scrubPause      = 10 * time.Minute
@@ -83,20 +86,36 @@ func (s *Store) runScrub(ctx context.Context) error {
 		err := s.scrubSegments(true, func(size uint64) bool {
 			return wakeup.Sleep(ctx, time.Duration(max(size, minScrubCharge))*(time.Second/scrubBytesPerSecond))
 		})
-		if err != nil {
+		if err := errors.Join(err, s.files.scrubPacks(ctx)); err != nil {
 			s.log.Warn("segment not scrubbed", "error", err)
 		}
 	}
 	return nil
 }
 
-// Verify reads the whole history of a stopped gateway whose stored state has view.
+func (f *fileSet) scrubPacks(ctx context.Context) error {
+	packs, failure := pack.ListPacks(f.directory, f.getName(bidsDirectory))
+	for i := 0; i < len(packs) && wakeup.Sleep(ctx, packScrubPause); i++ {
+		if err := f.packs.RepairHeaders(packs[i].First); !errors.Is(err, datadir.ErrNotFound) { // It may have expired.
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return failure
+}
+
+// Verify reads the whole history of a stopped gateway whose stored state has view. It needs no config.Period.
 // Neither a torn write beyond that state nor a segment that awaits its backfill is damage.
 func Verify(config Config, view View) ([]datadir.Damage, error) {
 	s := newStore(config)
 	findings, failure := idindex.Verify(s.files.getIndexDirectory())
-	damagedSets, err := datadir.VerifyFiles(s.directory, s.files.getName(salvagedBidSetsDirectory))
-	findings, failure = append(findings, damagedSets...), cmp.Or(failure, err)
+	for _, subdirectory := range []string{salvagedBidSetsDirectory, packIndexDirectory} {
+		damage, err := datadir.VerifyFiles(s.directory, s.files.getName(subdirectory))
+		findings, failure = append(findings, damage...), cmp.Or(failure, err)
+	}
+	packs, err := pack.ListPacks(s.directory, s.files.getName(bidsDirectory))
+	if failure = cmp.Or(failure, err); len(packs) > 0 {
+		s.files.setPackRoundCount(packs[0].Count())
+	}
 	record := func(name string, err error) bool {
 		if datadir.IsLost(err) {
 			findings = append(findings, datadir.NewDamage(name, err))
@@ -111,7 +130,10 @@ func Verify(config Config, view View) ([]datadir.Damage, error) {
 	} else if view.Sequence > 0 || !errors.Is(err, datadir.ErrNotFound) {
 		record(s.files.getName(inventoryName), err)
 	}
-	s.verifyView(view, skipped, func(id ID, _ uint64, err error) bool { return record(s.files.getFileName(id), err) })
+	for _, rounds := range packs {
+		record(s.files.packs.GetPackName(rounds.First), s.files.packs.VerifyHeaders(rounds.First))
+	}
+	s.verifyView(view, skipped, func(id ID, _ uint64, err error) bool { return err == nil || record(s.files.findFileName(id), err) })
 	slices.SortFunc(findings, func(left, right datadir.Damage) int { return cmp.Compare(left.File, right.File) })
 	return findings, failure
 }

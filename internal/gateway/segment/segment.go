@@ -24,6 +24,9 @@ const (
 	MaxPayloadSize   = 32 << 10
 	// coordinateSize is the size of U's y coordinate. The sealed bid holds the x coordinate.
 	coordinateSize = len(bid.Point{}) / 2
+	// The first bit of a receipt time is set. That of a sealed bid, which starts with its version, is not.
+	receiptTimeSize = 8
+	receiptTimeFlag = 1 << 63
 )
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
@@ -62,7 +65,7 @@ func (id ID) GetRounds() roundset.Range {
 	return roundset.Range{First: id.Round, Last: id.Round}
 }
 
-// String returns the name of the segment's own file under DefaultRoot.
+// String returns the name that the segment has under DefaultRoot if it is not in a pack.
 func (id ID) String() string { return getFileName(DefaultRoot, id) }
 
 // Extent describes the records of a segment. It is equal at every replica, and its zero value is an empty segment.
@@ -70,27 +73,39 @@ type Extent struct {
 	Count, Size uint64
 	// Sequence is the store's sequence after the last record.
 	Sequence uint64
-	// RunningHash is SHA-256(previous running hash | hash of the last record).
+	// RunningHash is SHA-256(previous running hash | hash of the last record | its receipt time, if it has one).
 	RunningHash network.Hash
 }
 
 // AddRecord extends the extent by a record of a segment of kind, and returns the record's hash.
 func (e *Extent) AddRecord(kind Kind, payload []byte) network.Hash {
+	var receiptTime []byte
+	if kind == KindBids {
+		receiptTime, _ = splitBidPayload(payload)
+	}
 	hash := hashPayload(kind, payload)
-	e.addHash(len(payload), hash)
+	e.addHash(len(payload), hash, receiptTime)
 	return hash
 }
 
-func (e *Extent) addHash(payloadSize int, hash network.Hash) {
-	var input [2 * len(hash)]byte
-	copy(input[copy(input[:], e.RunningHash[:]):], hash[:])
-	e.Count, e.Size, e.RunningHash = e.Count+1, e.Size+uint64(RecordHeaderSize+payloadSize), sha256.Sum256(input[:])
+func (e *Extent) addHash(payloadSize int, hash network.Hash, receiptTime []byte) {
+	input := append(append(append(make([]byte, 0, 2*len(hash)+receiptTimeSize), e.RunningHash[:]...), hash[:]...), receiptTime...)
+	e.Count, e.Size, e.RunningHash = e.Count+1, e.Size+uint64(RecordHeaderSize+payloadSize), sha256.Sum256(input)
+}
+
+// splitBidPayload returns the fields after the coordinate. receiptTime is empty if the bid has none.
+func splitBidPayload(payload []byte) (receiptTime, sealed []byte) {
+	rest := payload[min(coordinateSize, len(payload)):]
+	if len(rest) >= receiptTimeSize && binary.BigEndian.Uint64(rest)&receiptTimeFlag != 0 {
+		return rest[:receiptTimeSize], rest[receiptTimeSize:]
+	}
+	return nil, rest
 }
 
 // hashPayload returns the hash of a record. That of a bid's record is the bid hash.
 func hashPayload(kind Kind, payload []byte) network.Hash {
 	if kind == KindBids {
-		payload = payload[min(coordinateSize, len(payload)):]
+		_, payload = splitBidPayload(payload)
 	} else if ParseLabel(payload).Type == RecordSubstitute {
 		maskEnd := min(LabelSize+unhashedSubstituteSize, len(payload))
 		payload = slices.Concat(payload[:LabelSize], payload[maskEnd:])

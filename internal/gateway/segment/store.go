@@ -1,9 +1,10 @@
-// Package segment keeps a gateway's immutable history in append-only segment files: one for the
+// Package segment keeps a gateway's immutable history in append-only segments: one for the
 // bids of each round, and one for the bid sets, attestations and anchors of each 1,024 rounds.
 //
 //	segment:         record...
 //	record:          CRC-32C (4) | payload size (4) | payload
-//	bid payload:     y coordinate of U (48) | sealed bid
+//	bid payload:     y coordinate of U (48) | receipt time (0 or 8) | sealed bid
+//	receipt time:    2^63 + Unix time in nanoseconds
 //	archive payload: round (8) | record type (1) | data
 //
 // A segment's bytes are a function of the Raft log, so they are equal at every gateway. The replicated
@@ -24,7 +25,9 @@
 // A record's checksum also covers the segment's name and the offset. Segments are synced before the state is flushed,
 // so the Raft log holds whatever a power loss can take. The files, and what replaces a lost one:
 //
-//	history/bids/ROUND      one round's bids; fetched from a peer
+//	history/bids/*.pack     the bids of up to 1,024 rounds (package pack); fetched from a peer
+//	history/pack-indexes/   where each round is in its pack; read from the pack again
+//	history/bids/ROUND      the bids of a round that started before PackFormat; fetched from a peer
 //	history/archive/ROUND   an archive segment; fetched from a peer
 //	history/bid-sets/ROUND  the bid set of a round whose settlement was salvaged; computed again, or fetched from a peer
 //	history/ids/            the ID index; rebuilt from the segments
@@ -43,6 +46,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -62,7 +66,9 @@ type Config struct {
 	Directory *datadir.Directory
 	// Root is the store's subdirectory, or empty for DefaultRoot. Stores with different roots share nothing.
 	Root string
-	Log  *slog.Logger
+	// Period is the time between two rounds. It decides how many rounds share a pack, so it must never change.
+	Period time.Duration
+	Log    *slog.Logger
 }
 
 // Store knows what the segments must hold and which of them this disk lacks. Its parts own the files and the ID index.
@@ -150,11 +156,7 @@ func (s *Store) GetIndex() *Index { return s.index }
 
 // Close syncs the segments and the ID index. Run must have returned.
 func (s *Store) Close() error {
-	defer func() {
-		for _, id := range s.files.unsynced.listSegments(0) {
-			s.files.unsynced.abandonFile(id) // Only a failure leaves any.
-		}
-	}()
+	defer s.files.close()
 	if s.directory.GetFailure() != nil {
 		return s.index.ids.Close()
 	}

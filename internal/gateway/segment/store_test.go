@@ -50,7 +50,7 @@ func makeBid(number int) *bid.Sealed {
 func appendBids(s *Store, first, end int) (err error) {
 	for number := first; number < end && err == nil; number++ {
 		sealed := makeBid(number)
-		_, err = s.AppendBid(sealed, make([]byte, coordinateSize), idindex.ComputeKey(sealed.Trader, sealed.ID))
+		_, err = s.AppendBid(sealed, make([]byte, coordinateSize), time.Time{}, idindex.ComputeKey(sealed.Trader, sealed.ID))
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -31,7 +32,7 @@ func TestLookupsInOtherRoundsDoNotMakeEachReadHashALargeRound(t *testing.T) {
 		binary.BigEndian.PutUint64(data[1:], uint64(testRound+1+offset))
 		sealed, err := bid.Parse(data)
 		require.NoError(t, err)
-		_, err = s.AppendBid(sealed, make([]byte, coordinateSize), idindex.ComputeKey(sealed.Trader, sealed.ID))
+		_, err = s.AppendBid(sealed, make([]byte, coordinateSize), time.Time{}, idindex.ComputeKey(sealed.Trader, sealed.ID))
 		require.NoError(t, err)
 	}
 	require.NoError(t, s.Sync())

@@ -2,7 +2,10 @@ package segment
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,9 +29,13 @@ func (s *Store) GetExtent(id ID) Extent {
 }
 
 // AppendBid adds a bid to its round, which must not be settled. coordinate is the second half of its bid.Point.
-// It returns the store's new sequence.
-func (s *Store) AppendBid(sealed *bid.Sealed, coordinate []byte, key idindex.Key) (sequence uint64, err error) {
-	return s.appendPayload(GetBidsID(sealed.Round), coordinate, sealed.Bytes(), sealed.ComputeHash(), key)
+// receivedAt is stored unless it precedes 1970, as the zero time does. It returns the store's new sequence.
+func (s *Store) AppendBid(sealed *bid.Sealed, coordinate []byte, receivedAt time.Time, key idindex.Key) (sequence uint64, err error) {
+	prefix := append(make([]byte, 0, coordinateSize+receiptTimeSize), coordinate...)
+	if receivedAt.Unix() >= 0 {
+		prefix = binary.BigEndian.AppendUint64(prefix, receiptTimeFlag|uint64(receivedAt.UnixNano()))
+	}
+	return s.appendPayload(GetBidsID(sealed.Round), prefix, sealed.Bytes(), sealed.ComputeHash(), key)
 }
 
 func (s *Store) appendPayload(id ID, prefix, body []byte, hash network.Hash, key idindex.Key) (uint64, error) {
@@ -40,7 +47,8 @@ func (s *Store) appendPayload(id ID, prefix, body []byte, hash network.Hash, key
 	}
 	s.view.Sequence++
 	extent.Sequence = s.view.Sequence
-	extent.addHash(len(prefix)+len(body), hash)
+	receiptTime, _ := splitBidPayload(prefix)
+	extent.addHash(len(prefix)+len(body), hash, receiptTime)
 	s.view.Extents[id] = extent
 	s.advanceInventories()
 	s.mutex.Unlock()
@@ -87,7 +95,7 @@ func (s *Store) writeBack() error {
 	// Sync skips the files that this call has taken, so it must not overtake their fsyncs.
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
-	return s.files.syncFiles(2 * writeSize)
+	return errors.Join(s.files.syncFiles(2*writeSize), s.files.packs.WriteBack(2*writeSize))
 }
 
 // Sync makes all earlier appends and repairs durable, and then the inventory that claims them.

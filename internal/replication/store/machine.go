@@ -73,6 +73,10 @@ func (NoHistory) IsHeldByMajority([]network.Identity) bool { return true }
 
 // PrepareHistory lets the history catch up with a state that came from a peer.
 func (s *Store) PrepareHistory(ctx context.Context, state *State, applied *peerpb.ReplicationAppliedState) error {
+	// The history stores what it fetches in the layout of the directory's format.
+	if err := s.directory.RequireFormat(membership.GetFormat(applied.GetMembership())); err != nil {
+		return err
+	}
 	if recovery.IsExternalFenceBetween(s.ReadApplied().GetTerm(), applied.GetTerm()) {
 		if err := s.history.InvalidateUnfinalizedSegments(); err != nil {
 			return err

@@ -61,10 +61,11 @@ func extendChecksum(checksum uint32, parts ...[]byte) uint32 {
 
 // readBinding uses checksum seed 0, because any node must be able to read it.
 func (d *Directory) readBinding(name string) (Binding, error) {
-	payload, err := d.readEnvelopeAtStart(name, 0)
+	payload, format, err := d.readEnvelopeAtStart(name, 0)
 	if err != nil {
 		return Binding{}, err
 	}
+	d.format.Store(max(d.format.Load(), format))
 	return parseBinding(payload)
 }
 
@@ -99,21 +100,30 @@ func (d *Directory) GetDamage() []Damage { return d.bindingDamage }
 func (d *Directory) RequireFormat(format uint32) error {
 	d.bindingMutex.Lock()
 	defer d.bindingMutex.Unlock()
-	// A later repair would lower the format.
+	if format <= d.GetFormat() {
+		return nil
+	}
+	if err := d.writeBinding(format, bindingNames[:]); err != nil {
+		return d.RecordFailure(err)
+	}
+	d.format.Store(format)
 	d.unrepairedBindingNames = nil
-	return d.RecordFailure(d.writeBinding(format, bindingNames[:]))
+	return nil
 }
+
+// GetFormat returns the highest format that RequireFormat has made durable, in this process or an earlier one.
+func (d *Directory) GetFormat() uint32 { return max(FormatVersion, d.format.Load()) }
 
 // RepairBinding returns once the copies for which Open found no space are rewritten, or when ctx ends.
 func (d *Directory) RepairBinding(ctx context.Context) error {
 	for {
 		d.bindingMutex.Lock()
-		err := d.writeBinding(FormatVersion, d.unrepairedBindingNames)
+		err := d.writeBinding(d.GetFormat(), d.unrepairedBindingNames)
 		if err == nil {
 			d.unrepairedBindingNames = nil
 		}
 		d.bindingMutex.Unlock()
-		if !isOutOfSpace(err) {
+		if !IsOutOfSpace(err) {
 			return d.RecordFailure(err)
 		} else if !wakeup.Sleep(ctx, spaceRetryInterval) {
 			return nil

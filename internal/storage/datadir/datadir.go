@@ -57,6 +57,7 @@ type Directory struct {
 	lock           io.Closer
 	bindingDamage  []Damage
 	checksumSeed   uint32
+	format         atomic.Uint32
 	syncCount      atomic.Uint64
 	temporaryCount atomic.Uint64
 	// firstReadErrorAt is when ReadFileAtStart first failed, or nil.
@@ -129,9 +130,9 @@ func (d *Directory) initialize() error {
 	if err := d.MakeDirectory("."); err != nil {
 		return err
 	}
-	err = d.writeBinding(FormatVersion, damagedNames)
+	err = d.writeBinding(d.GetFormat(), damagedNames)
 	// A full disk stops only a new directory, whose binding has to precede its data.
-	if isNew := len(damagedNames) == len(bindingNames) && len(d.bindingDamage) == 0; isOutOfSpace(err) && !isNew {
+	if isNew := len(damagedNames) == len(bindingNames) && len(d.bindingDamage) == 0; IsOutOfSpace(err) && !isNew {
 		d.unrepairedBindingNames = damagedNames
 		return nil
 	}
@@ -188,7 +189,7 @@ func (d *Directory) RecordFailure(err error) error {
 	}
 	d.failOnce.Do(func() {
 		d.failure = err
-		if isOutOfSpace(err) {
+		if IsOutOfSpace(err) {
 			d.failure = fmt.Errorf("the disk of %s is full; free some space and restart the node: %w", d.Path, err)
 		}
 		close(d.failed)

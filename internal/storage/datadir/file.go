@@ -105,7 +105,7 @@ func (d *Directory) replaceFile(name string, data []byte) error {
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
-		if isOutOfSpace(err) {
+		if IsOutOfSpace(err) {
 			// The caller may try again. If this fails too, the next start removes the file.
 			_ = d.FS.Remove(temporaryPath)
 		}
@@ -132,19 +132,19 @@ func (d *Directory) ModifyFile(name string, modify func(vfs.File) error) error {
 // ReadFile returns the payload of the last WriteFile. IsLost is true of the
 // error if the file is absent (ErrNotFound) or damaged (ErrCorrupt).
 func (d *Directory) ReadFile(name string) ([]byte, error) {
-	return d.readEnvelope(name, d.checksumSeed)
+	payload, _, err := d.readEnvelope(name, d.checksumSeed)
+	return payload, err
 }
 
-func (d *Directory) readEnvelope(name string, seed uint32) ([]byte, error) {
+func (d *Directory) readEnvelope(name string, seed uint32) (payload []byte, version uint32, _ error) {
 	data, err := d.ReadRawFile(name)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	payload, err := parseEnvelope(seed, name, data)
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", name, err)
+	if payload, err = parseEnvelope(seed, name, data); err != nil {
+		return nil, 0, fmt.Errorf("read %s: %w", name, err)
 	}
-	return payload, nil
+	return payload, binary.BigEndian.Uint32(data[len(envelopeMagic):]), nil
 }
 
 // ReadRawFile returns all bytes of a file without interpreting them.

@@ -54,7 +54,7 @@ func (r *reserve) runWithSpace(operation func() error) error {
 	defer r.mutex.Unlock()
 	// The caller's first attempt may have competed with refillFiles.
 	err := operation()
-	for isOutOfSpace(err) && r.releaseFiles() {
+	for IsOutOfSpace(err) && r.releaseFiles() {
 		err = operation()
 	}
 	return err
@@ -82,7 +82,7 @@ func (r *reserve) refillFiles() {
 	isDepleted := false
 	for _, volume := range r.volumes {
 		// Other errors are ignored: without support for preallocation, a file still holds an inode.
-		for volume.allocatedCount < reserveFileCount && !isOutOfSpace(r.allocateNextFile(volume)) {
+		for volume.allocatedCount < reserveFileCount && !IsOutOfSpace(r.allocateNextFile(volume)) {
 			volume.allocatedCount++
 		}
 		isDepleted = isDepleted || volume.allocatedCount < reserveFileCount
@@ -100,7 +100,7 @@ func (r *reserve) allocateNextFile(volume *reserveVolume) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Preallocate(0, volume.fileSize), file.Close()); isOutOfSpace(err) {
+	if err = errors.Join(file.Preallocate(0, volume.fileSize), file.Close()); IsOutOfSpace(err) {
 		return errors.Join(err, r.fileSystem.Remove(path)) // It may have taken all that was left.
 	}
 	return err

@@ -19,7 +19,8 @@ const spaceRetryInterval = 100 * time.Millisecond
 // from the reserve, and no space that is freed until the reserve is whole again.
 const CategoryBulk vfs.DiskWriteCategory = "bulk"
 
-func isOutOfSpace(err error) bool {
+// IsOutOfSpace reports whether err is that of a full disk or quota.
+func IsOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
@@ -51,6 +52,21 @@ func (d *Directory) IsBlocked() bool { return d.space.blockedCount.Load() > 0 }
 // GetNonBlockingFS returns the file system whose operations fail on a full disk, without waiting or using the reserve.
 func (d *Directory) GetNonBlockingFS() vfs.FS { return d.space.FS }
 
+// RetryBulkWrite repeats write while the disk is full, as FS does for a file of CategoryBulk.
+// With OpenNonBlocking it lets a store wait for space without holding a lock that the removal of files needs.
+func (d *Directory) RetryBulkWrite(write func() error) error {
+	return d.space.retryOperation(CategoryBulk, write)
+}
+
+// OpenNonBlocking opens or creates a file whose writes fail on a full disk.
+func (d *Directory) OpenNonBlocking(name string) (vfs.File, error) {
+	file, err := d.space.FS.OpenReadWrite(d.Join(name), CategoryBulk)
+	if err != nil {
+		return nil, err
+	}
+	return &countingFile{&directRetryFile{file, d.space.FS, d.Join(name)}, &d.syncCount}, nil
+}
+
 // retryingFS repeats the operations that can run out of space.
 type retryingFS struct {
 	vfs.FS
@@ -65,7 +81,7 @@ func (r *retryingFS) tryOperation(category vfs.DiskWriteCategory, operation func
 		return syscall.ENOSPC
 	}
 	err := operation()
-	if category != CategoryBulk && isOutOfSpace(err) && len(r.reserve.volumes) > 0 {
+	if category != CategoryBulk && IsOutOfSpace(err) && len(r.reserve.volumes) > 0 {
 		return r.reserve.runWithSpace(operation)
 	}
 	return err
@@ -73,7 +89,7 @@ func (r *retryingFS) tryOperation(category vfs.DiskWriteCategory, operation func
 
 func (r *retryingFS) retryOperation(category vfs.DiskWriteCategory, operation func() error) error {
 	err := r.tryOperation(category, operation)
-	if !isOutOfSpace(err) {
+	if !IsOutOfSpace(err) {
 		return err
 	}
 	r.waiterCount.Add(1)
@@ -82,7 +98,7 @@ func (r *retryingFS) retryOperation(category vfs.DiskWriteCategory, operation fu
 		r.blockedCount.Add(1)
 		defer r.blockedCount.Add(-1)
 	}
-	for ; isOutOfSpace(err) && r.isRetrying.Load(); err = r.tryOperation(category, operation) {
+	for ; IsOutOfSpace(err) && r.isRetrying.Load(); err = r.tryOperation(category, operation) {
 		time.Sleep(spaceRetryInterval)
 	}
 	return err

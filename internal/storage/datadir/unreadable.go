@@ -21,18 +21,19 @@ func IsUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }
 
 // ReadFileAtStart is ReadFile, but repeats a failed read until startRetryDuration after the directory's first one.
 func (d *Directory) ReadFileAtStart(name string) ([]byte, error) {
-	return d.readEnvelopeAtStart(name, d.checksumSeed)
+	payload, _, err := d.readEnvelopeAtStart(name, d.checksumSeed)
+	return payload, err
 }
 
-func (d *Directory) readEnvelopeAtStart(name string, seed uint32) ([]byte, error) {
+func (d *Directory) readEnvelopeAtStart(name string, seed uint32) (payload []byte, version uint32, _ error) {
 	for {
-		payload, err := d.readEnvelope(name, seed)
+		payload, version, err := d.readEnvelope(name, seed)
 		if !IsUnreadable(err) {
-			return payload, err
+			return payload, version, err
 		}
 		d.firstReadErrorAt.CompareAndSwap(nil, new(time.Now()))
 		if time.Since(*d.firstReadErrorAt.Load()) >= startRetryDuration {
-			return nil, err
+			return nil, 0, err
 		}
 		time.Sleep(readRetryDelay)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	nodeconfig "github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -59,7 +60,8 @@ func TestHistorySurvivesDamageAndTheLossOfEveryDisk(t *testing.T) {
 		node.Stop()
 	}
 	for index, node := range gateways {
-		a.flipBits(node, fmt.Sprintf("history/bids/%012d", largest), (float64(index)+0.5)/5)
+		stored := segmenttest.FindRound(vfs.Default, node.Config.DataDirectory, largest)
+		require.NoError(t, stored.FlipBit(len(stored.Data)*(2*index+1)/10))
 	}
 	a.startNodes(gateways...)
 	a.requireSameBids()
@@ -161,11 +163,9 @@ func upgradeWithDamage(t *testing.T, damageGateway func(a *auction, index int, n
 	}
 	a.startNodes(nodes...)
 	for _, node := range gateways {
-		wait.Until(t, func() error {
-			_, err := os.Stat(fmt.Sprintf("%s/history/bids/%012d", node.Config.DataDirectory,
-				slices.Max(slices.Collect(maps.Keys(a.opened)))))
-			return err
-		})
+		wait.Until(t, wait.NewCheck("a segment of the last round", func() bool {
+			return segmenttest.FindRound(vfs.Default, node.Config.DataDirectory, slices.Max(slices.Collect(maps.Keys(a.opened)))).Path != ""
+		}))
 	}
 	a.settleBids(1)
 	a.requireSameBids()

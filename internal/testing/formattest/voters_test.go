@@ -122,7 +122,7 @@ func TestAddedRegistryNodeTicksWithoutTheOldRoster(t *testing.T) {
 func (f *fixture) startBidLog(t *testing.T, env node.Environment, name string, wrapMesh func(replication.Mesh) replication.Mesh) (log *bidlog.Log) {
 	role, config := f.loadNode(t, name)
 	f.startNode(t, env, name, role, config, func(runtime *node.Runtime) error {
-		store, err := segment.Open(segment.Config{Directory: runtime.Data, Log: runtime.Log})
+		store, err := segment.Open(segment.Config{Directory: runtime.Data, Period: runtime.Chain.Genesis.GetPeriod(), Log: runtime.Log})
 		if err != nil {
 			return err
 		}

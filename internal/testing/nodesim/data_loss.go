@@ -79,6 +79,9 @@ func (g *group) allowDamage(member *machine, path string) bool {
 	if !strings.Contains(path, "/history/") {
 		return true
 	}
+	if strings.Contains(path, "/history/bids/") {
+		path = "bids" // A round can be in a pack at one gateway, and in a file of its own at another.
+	}
 	if !g.hasQuorum(func(other *machine) bool { return other != member && !slices.Contains(other.damagedSegments, path) }) {
 		return false
 	}

@@ -3,20 +3,21 @@ package upgradetest
 import (
 	"crypto/rand"
 	"flag"
-	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	nodeconfig "github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
@@ -69,8 +70,7 @@ func TestPowerLossDuringTheMigrationFromFormat1(t *testing.T) {
 	rounds := slices.Sorted(maps.Keys(expected))
 	hasSegment := func(round network.Round) bool {
 		return slices.ContainsFunc(gateways, func(node *devnet.Node) bool {
-			_, err := os.Stat(fmt.Sprintf("%s/history/bids/%012d", node.Config.DataDirectory, round))
-			return err == nil
+			return segmenttest.FindRound(vfs.Default, node.Config.DataDirectory, round).Path != ""
 		})
 	}
 	setSyncDelay := func(delay time.Duration) {

@@ -10,10 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -75,7 +78,7 @@ func TestRecoveryCopiesHistoryFromARemovedGatewayOfThePreviousVersion(t *testing
 	require.Less(t, removedArchive.Size(), int64(len(archive)))
 	clear(archive[:removedArchive.Size()])
 	require.NoError(t, os.WriteFile(archivePath, archive, 0o600))
-	require.NoError(t, os.RemoveAll(filepath.Join(successor.Config.DataDirectory, segment.GetBidsID(bid.Round).String())))
+	require.NoError(t, segmenttest.DeleteRound(vfs.Default, successor.Config.DataDirectory, bid.Round))
 	require.NoError(t, successor.Start())
 	for _, node := range wiped {
 		require.NoError(t, os.RemoveAll(node.Config.DataDirectory))

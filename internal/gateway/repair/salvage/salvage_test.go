@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -58,7 +59,7 @@ func openSettledStore(t *testing.T) (s testStore, sets []proof.BidSet) {
 			data[0], data[8], data[52] = 1, byte(round), byte(int(round)*3+index)
 			sealed, err := bid.Parse(data)
 			require.NoError(t, err)
-			_, err = s.AppendBid(sealed, make([]byte, len(bid.Point{})/2), idindex.ComputeKey(sealed.Trader, sealed.ID))
+			_, err = s.AppendBid(sealed, make([]byte, len(bid.Point{})/2), time.Time{}, idindex.ComputeKey(sealed.Trader, sealed.ID))
 			require.NoError(t, err)
 			hashes = append(hashes, sealed.ComputeHash())
 		}

@@ -1,0 +1,168 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+)
+
+func (s *Repairer) runBackfill(ctx context.Context) error {
+	var failed failureSet
+	for attemptCount := 0; ctx.Err() == nil; {
+		changed, missing := s.store.WatchMissing(), s.store.GetMissing()
+		if !missing.IsEmpty() {
+			if !s.runPass(ctx, missing, &failed) {
+				continue
+			}
+			if err := s.store.Sync(); err != nil {
+				return err
+			}
+		}
+		if failed.lastError == nil {
+			attemptCount = 0
+		} else if attemptCount++; attemptCount > 1 && attemptCount&(attemptCount-1) == 0 {
+			s.config.Log.Warn("no reachable gateway could supply a part of the history",
+				"segment_count", len(failed.ids), "attempt_count", attemptCount, "error", failed.lastError)
+		}
+		s.lostRounds.Store(new(failed.lostRounds))
+		s.indexLostRounds(ctx)
+		failed.ids, failed.lastError, failed.lostRounds = nil, nil, nil
+		wakeup.Wait(ctx, changed, retryInterval)
+	}
+	return nil
+}
+
+// failureSet holds the segments that are not tried again until all others have been.
+type failureSet struct {
+	mutex     sync.Mutex
+	ids       map[segment.ID]bool
+	lastError error
+	// lostRounds holds the rounds of those segments that no member has.
+	lostRounds roundset.Set
+}
+
+func (f *failureSet) add(id segment.ID, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.ids == nil {
+		f.ids = map[segment.ID]bool{}
+	}
+	f.ids[id], f.lastError = true, err
+	if errors.Is(err, segment.ErrNoCopy) {
+		f.lostRounds = f.lostRounds.Union(roundset.Set{id.GetRounds()})
+	}
+}
+
+func (f *failureSet) contains(id segment.ID) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.ids[id]
+}
+
+// backfillPass is one call of runPass.
+type backfillPass struct {
+	repairer *Repairer
+	failed   *failureSet
+	deadline time.Time
+	// workers bounds the chunks in flight.
+	workers errgroup.Group
+	// isCutShort is set once the pass has skipped work because of its deadline.
+	isCutShort atomic.Bool
+}
+
+// runPass repairs missing, newest first, for up to maxPassDuration. It reports whether it reached the end.
+//
+// It takes each archive segment just before the rounds that it describes. Archives of a year would
+// otherwise delay the newest bids, and their empty rounds would fragment the missing set.
+func (s *Repairer) runPass(ctx context.Context, missing segment.Rounds, failed *failureSet) bool {
+	pass := &backfillPass{repairer: s, failed: failed, deadline: time.Now().Add(maxPassDuration)}
+	pass.workers.SetLimit(workerCount)
+	var spans errgroup.Group
+	spans.SetLimit(workerCount)
+	for archive := range iterateSpans(missing) {
+		if pass.isCutShort.Load() {
+			break
+		}
+		spans.Go(func() error {
+			pass.repairSpan(ctx, archive)
+			return nil
+		})
+	}
+	_ = spans.Wait() // No goroutine of either group returns an error.
+	_ = pass.workers.Wait()
+	return !pass.isCutShort.Load()
+}
+
+// iterateSpans yields, newest first, each archive segment that is missing or describes a missing round.
+func iterateSpans(missing segment.Rounds) iter.Seq[segment.ID] {
+	return func(yield func(segment.ID) bool) {
+		for round := max(missing.Bids.GetHighest(), missing.Archive.GetHighest()); round > 0; {
+			archive := segment.GetArchiveID(round)
+			if (missing.Contains(archive) || len(missing.Bids.IntersectRange(archive.GetRounds())) > 0) && !yield(archive) {
+				return
+			}
+			round = archive.Round - 1
+		}
+	}
+}
+
+// repairSpan repairs an archive segment, then its small rounds in batches, and then each remaining round.
+func (p *backfillPass) repairSpan(ctx context.Context, archive segment.ID) {
+	s := p.repairer
+	listMissingRounds := func() roundset.Set { return s.store.GetMissing().Bids.IntersectRange(archive.GetRounds()) }
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	p.startRepair(ctx, &tasks, archive)
+	tasks.Wait()
+	// The repair of an archive segment also completes its rounds without bids.
+	if rounds := listMissingRounds(); rounds.Count() > 1 && !p.isCutShort.Load() {
+		batches, _ := s.store.PlanRepairBatches(archive, rounds, s.sources.getBatchSize()) // Each round's repair meets that error too.
+		for _, batch := range batches {
+			p.startTask(ctx, &tasks, func() {
+				if wakeup.Sleep(ctx, computePause(s.config.Genesis, time.Now())) {
+					s.fetchBatch(ctx, batch)
+					batch.MarkRepaired()
+				}
+			})
+		}
+		tasks.Wait()
+	}
+	for id := range (segment.Rounds{Bids: listMissingRounds()}).All() {
+		p.startRepair(ctx, &tasks, id)
+	}
+}
+
+func (p *backfillPass) startRepair(ctx context.Context, tasks *sync.WaitGroup, id segment.ID) {
+	s, failed := p.repairer, p.failed
+	if failed.contains(id) || !s.store.GetMissing().Contains(id) {
+		return
+	}
+	p.startTask(ctx, tasks, func() {
+		if err := s.repairOrSalvage(ctx, id, s.pauseForTriggers(s.newFetch(id))); err != nil {
+			failed.add(id, err)
+		}
+	})
+}
+
+// startTask waits for a free worker, unless the pass is over.
+func (p *backfillPass) startTask(ctx context.Context, tasks *sync.WaitGroup, task func()) {
+	if ctx.Err() != nil || time.Now().After(p.deadline) {
+		p.isCutShort.Store(true)
+		return
+	}
+	tasks.Add(1)
+	p.workers.Go(func() error {
+		defer tasks.Done()
+		task()
+		return nil
+	})
+}
