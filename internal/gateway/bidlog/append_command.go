@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 )
 
 // An item of commandAppend is: y coordinate of U, size (2), sealed bid. Every byte of it is written to the
@@ -24,7 +25,7 @@ func encodeAppend(submissions []*Submission) (command, body []byte) {
 	for _, submission := range submissions {
 		size, sequence = size+appendPrefixSize+len(submission.Sealed.Bytes()), min(sequence, submission.absence.sequence)
 	}
-	command = appendUint64(append(make([]byte, 0, size), header...), sequence)
+	command = statekv.AppendUint64(append(make([]byte, 0, size), header...), sequence)
 	for _, submission := range submissions {
 		sealed := submission.Sealed.Bytes()
 		command = append(command, submission.Point[coordinateSize:]...)

@@ -8,7 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/migrate"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -180,9 +182,9 @@ func (l *Log) ReadAttestations(first network.Round, count int) ([][]network.Atte
 		if !progress.hasLegacyAttestations() {
 			return false, nil
 		}
-		lower, upper := makeRoundKey(prefixAttestations, first), makeRoundKey(prefixAttestations, first+network.Round(count))
-		return progress.Format == LegacyFormat, scanRange(state, lower, upper, func(key, value []byte) (bool, error) {
-			rounds[decodeRound(key[1:])-first] = decodeAttestations(value)
+		lower, upper := statekv.MakeRoundKey(migrate.PrefixAttestations, first), statekv.MakeRoundKey(migrate.PrefixAttestations, first+network.Round(count))
+		return progress.Format == LegacyFormat, statekv.ScanRange(state, lower, upper, func(key, value []byte) (bool, error) {
+			rounds[statekv.DecodeRound(key[1:])-first] = decodeAttestations(value)
 			return true, nil
 		})
 	}, func(store *segment.Store, _ uint64) error {
@@ -202,21 +204,17 @@ func (l *Log) GetSalvagedRounds() roundset.Set { return l.machine.store.GetSalva
 // ReadCursor returns the round through which the archive lacks no attestation of keyper.
 func (l *Log) ReadCursor(keyper network.Identity) (through network.Round, err error) {
 	err = l.group.View(func(state pebble.Reader) error {
-		number, err := readUint64(state, makeIdentityKey(prefixKeyper, keyper))
+		number, err := statekv.ReadUint64(state, statekv.MakeIdentityKey(prefixKeyper, keyper))
 		through = network.Round(number)
 		return err
 	})
 	return through, err
 }
 
-func (p Progress) hasLegacyAttestations() bool {
-	return p.Format == LegacyFormat || p.LegacyAttestationsFrom > 0
-}
-
 func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err error) {
 	m.attested = true
 	for items := decodeItems[RoundAttestation](body); len(items) > 0 && err == nil; {
-		round, key := items[0].Round, makeRoundKey(prefixAttestations, items[0].Round)
+		round, key := items[0].Round, statekv.MakeRoundKey(migrate.PrefixAttestations, items[0].Round)
 		var legacy, added []byte
 		var keypers []network.KeyperIndex
 		for ; len(items) > 0 && items[0].Round == round; items = items[1:] {
@@ -224,7 +222,7 @@ func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err e
 		}
 		m.attestationChanges.add(round, keypers...)
 		if m.progress.hasLegacyAttestations() {
-			if err := readValue(batch, key, 0, func(stored []byte) { legacy = slices.Clone(stored) }); err != nil {
+			if err := statekv.ReadValue(batch, key, 0, func(stored []byte) { legacy = slices.Clone(stored) }); err != nil {
 				return nil, err
 			}
 		}
@@ -260,17 +258,17 @@ func dropRepeatedKeypers(encoded []byte) []byte {
 }
 
 func (*Machine) applyAdvance(batch *pebble.Batch, cursor KeyperCursor) error {
-	key := makeIdentityKey(prefixKeyper, cursor.Keyper)
-	through, err := readUint64(batch, key)
+	key := statekv.MakeIdentityKey(prefixKeyper, cursor.Keyper)
+	through, err := statekv.ReadUint64(batch, key)
 	if err != nil || uint64(cursor.Through) <= through {
 		return err
 	}
-	return batch.Set(key, appendUint64(nil, cursor.Through), nil)
+	return batch.Set(key, statekv.AppendUint64(nil, cursor.Through), nil)
 }
 
 func appendAttestation(buffer []byte, attestation *network.Attestation) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(attestation.Keyper))
-	return append(appendUint64(buffer, attestation.HeldAtMillis), attestation.Signature[:]...)
+	return append(statekv.AppendUint64(buffer, attestation.HeldAtMillis), attestation.Signature[:]...)
 }
 
 func decodeAttestations(value []byte) []network.Attestation {

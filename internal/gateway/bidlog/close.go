@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -73,12 +74,12 @@ func (m *Machine) applyClose(batch *pebble.Batch, item closeItem) error {
 	}
 	m.progress.OpenedThrough = opened
 	// The closed round is the clock of retention, so a wrong wall clock deletes nothing.
-	value := appendUint64(nil, closed)
+	value := statekv.AppendUint64(nil, closed)
 	if m.progress.Format == SegmentFormat {
 		if closed-first <= timelyOpeningRounds {
 			return nil
 		}
-		value = appendUint64(value, first)
+		value = statekv.AppendUint64(value, first)
 	}
-	return batch.Set(makeRoundKey(prefixOpened, opened), value, nil)
+	return batch.Set(statekv.MakeRoundKey(prefixOpened, opened), value, nil)
 }

@@ -2,29 +2,14 @@ package bidlog
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/migrate"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-// purgeBatchSize bounds the bids that one command deletes, and so the time by which it delays acknowledgements.
-const purgeBatchSize = 256
-
-// findRound returns the first round from first on that has a key under prefix, with the integer
-// that starts its value. The round is 0 if there is none.
-func findRound(state pebble.Reader, prefix byte, first network.Round) (round network.Round, number uint64, err error) {
-	err = scanRange(state, makeRoundKey(prefix, first), []byte{prefix + 1}, func(key, value []byte) (bool, error) {
-		if len(value) < 8 {
-			return false, fmt.Errorf("value has %d bytes, expected at least 8", len(value))
-		}
-		round, number = decodeRound(key[1:]), binary.BigEndian.Uint64(value)
-		return false, nil
-	})
-	return round, number, err
-}
 
 // ExpiryStep is a round to pass to ExpireRounds, and the number of calls that delete its bids.
 type ExpiryStep struct {
@@ -52,7 +37,7 @@ func (l *Log) PlanExpiry(retentionRounds uint64, last network.Round, maxSteps in
 					return err
 				}
 			}
-			round, bidCount, err := findRound(state, prefixRound, max(first, progress.SettledThrough+1))
+			round, bidCount, err := statekv.FindRound(state, migrate.PrefixRound, max(first, progress.SettledThrough+1))
 			switch {
 			case err != nil:
 				return err
@@ -62,7 +47,7 @@ func (l *Log) PlanExpiry(retentionRounds uint64, last network.Round, maxSteps in
 				bidCount -= progress.PurgeIndex
 			}
 			// Only a command that deletes less than a whole batch finds the round's end.
-			steps, first = append(steps, ExpiryStep{round, bidCount/purgeBatchSize + 1}), round+1
+			steps, first = append(steps, ExpiryStep{round, bidCount/migrate.PurgeBatchSize + 1}), round+1
 		}
 		return nil
 	})
@@ -77,14 +62,14 @@ func findDueRounds(state pebble.Reader, progress *Progress, first network.Round,
 	if progress.Format == SegmentFormat && deadline > timelyOpeningRounds {
 		through = deadline - timelyOpeningRounds - 1
 	}
-	err := scanRange(state, makeRoundKey(prefixOpened, first), []byte{prefixOpened + 1}, func(key, value []byte) (bool, error) {
+	err := statekv.ScanRange(state, statekv.MakeRoundKey(prefixOpened, first), []byte{prefixOpened + 1}, func(key, value []byte) (bool, error) {
 		switch {
 		case len(value) < 8:
 			return false, fmt.Errorf("value has %d bytes, expected at least 8", len(value))
-		case len(value) >= 16 && first < decodeRound(value[8:]):
-			through = min(through, decodeRound(value[8:])-1)
-		case decodeRound(value) < deadline:
-			through = decodeRound(key[1:])
+		case len(value) >= 16 && first < statekv.DecodeRound(value[8:]):
+			through = min(through, statekv.DecodeRound(value[8:])-1)
+		case statekv.DecodeRound(value) < deadline:
+			through = statekv.DecodeRound(key[1:])
 		default:
 			through = 0
 		}
@@ -96,11 +81,11 @@ func findDueRounds(state pebble.Reader, progress *Progress, first network.Round,
 // findExpiryLimit returns the last round that may expire: it has opened, and no bid set up to it would be lost.
 // The command itself keeps the root of a round whose bids are in the state database.
 func findExpiryLimit(state pebble.Reader, progress *Progress) (network.Round, error) {
-	limit, lower := progress.OpenedThrough, makeRoundKey(prefixBidsExtent, progress.SettledThrough+1)
-	err := scanRange(state, lower, []byte{prefixBidsExtent + 1}, func(key, _ []byte) (bool, error) {
-		legacyCount, err := readLegacyCount(state, progress, decodeRound(key[1:]))
+	limit, lower := progress.OpenedThrough, statekv.MakeRoundKey(prefixBidsExtent, progress.SettledThrough+1)
+	err := statekv.ScanRange(state, lower, []byte{prefixBidsExtent + 1}, func(key, _ []byte) (bool, error) {
+		legacyCount, err := readLegacyCount(state, progress, statekv.DecodeRound(key[1:]))
 		if legacyCount == 0 {
-			limit = min(limit, decodeRound(key[1:])-1)
+			limit = min(limit, statekv.DecodeRound(key[1:])-1)
 		}
 		return legacyCount > 0, err
 	})
@@ -122,18 +107,18 @@ func (m *Machine) applyExpire(batch *pebble.Batch, item expireItem) error {
 
 func (m *Machine) markExpired(batch *pebble.Batch, item expireItem) error {
 	first := m.progress.ExpiredThrough + 1
-	round, bidCount, err := findRound(batch, prefixRound, max(first, m.progress.SettledThrough+1))
+	round, bidCount, err := statekv.FindRound(batch, migrate.PrefixRound, max(first, m.progress.SettledThrough+1))
 	if err != nil || (round != 0 && round < item.Through) {
 		return err // The command has no root for that earlier round.
 	}
 	if round == item.Through {
-		if err := batch.Set(makeRoundKey(prefixRound, round), append(appendUint64(nil, bidCount), item.Root[:]...), nil); err != nil {
+		if err := batch.Set(statekv.MakeRoundKey(migrate.PrefixRound, round), append(statekv.AppendUint64(nil, bidCount), item.Root[:]...), nil); err != nil {
 			return err
 		}
 	}
 	m.progress.ExpiredThrough = item.Through
 	m.store.Expire(item.Through)
-	return scanRange(batch, makeRoundKey(prefixOpened, first), makeRoundKey(prefixOpened, item.Through+1), func(key, _ []byte) (bool, error) {
+	return statekv.ScanRange(batch, statekv.MakeRoundKey(prefixOpened, first), statekv.MakeRoundKey(prefixOpened, item.Through+1), func(key, _ []byte) (bool, error) {
 		return true, batch.Delete(key, nil)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -39,16 +40,16 @@ func ReadView(state pebble.Reader) (view segment.View, err error) {
 	if view.Incomplete, err = readRoundSet(state, prefixIncomplete); err != nil {
 		return view, err
 	}
-	view.Sequence, err = readUint64(state, sequenceKey)
-	err = errors.Join(err, readValue(state, forkKey, binary.Size(view.Fork), func(value []byte) {
-		_, _ = binary.Decode(value, binary.BigEndian, &view.Fork) // readValue has checked the size.
+	view.Sequence, err = statekv.ReadUint64(state, sequenceKey)
+	err = errors.Join(err, statekv.ReadValue(state, forkKey, binary.Size(view.Fork), func(value []byte) {
+		_, _ = binary.Decode(value, binary.BigEndian, &view.Fork) // statekv.ReadValue has checked the size.
 	}))
 	for kind, prefix := range extentPrefixes {
-		err = errors.Join(err, scanRange(state, makeRoundKey(prefix, 0), []byte{prefix + 1}, func(key, value []byte) (bool, error) {
+		err = errors.Join(err, statekv.ScanRange(state, statekv.MakeRoundKey(prefix, 0), []byte{prefix + 1}, func(key, value []byte) (bool, error) {
 			if len(value) != extentSize {
 				return false, fmt.Errorf("extent has %d bytes, expected %d", len(value), extentSize)
 			}
-			view.Extents[segment.ID{Kind: kind, Round: decodeRound(key[1:])}] = segment.Extent{
+			view.Extents[segment.ID{Kind: kind, Round: statekv.DecodeRound(key[1:])}] = segment.Extent{
 				Count: binary.BigEndian.Uint64(value), Size: binary.BigEndian.Uint64(value[8:]),
 				Sequence: binary.BigEndian.Uint64(value[16:]), RunningHash: network.Hash(value[24:]),
 			}
@@ -61,8 +62,8 @@ func ReadView(state pebble.Reader) (view segment.View, err error) {
 // saveExtent copies the extent of a segment from the store to the state, after appends.
 func (m *Machine) saveExtent(batch *pebble.Batch, id segment.ID) error {
 	extent := m.store.GetExtent(id)
-	value := appendUint64(appendUint64(appendUint64(make([]byte, 0, extentSize), extent.Count), extent.Size), extent.Sequence)
-	return batch.Set(makeRoundKey(extentPrefixes[id.Kind], id.Round), append(value, extent.RunningHash[:]...), nil)
+	value := statekv.AppendUint64(statekv.AppendUint64(statekv.AppendUint64(make([]byte, 0, extentSize), extent.Count), extent.Size), extent.Sequence)
+	return batch.Set(statekv.MakeRoundKey(extentPrefixes[id.Kind], id.Round), append(value, extent.RunningHash[:]...), nil)
 }
 
 // startFork lets a replica that returns after a rebuild tell which of its segments may differ from the group's.

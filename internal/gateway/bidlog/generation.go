@@ -6,7 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/migrate"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -109,7 +111,7 @@ func (m *Machine) applyLoss(batch *pebble.Batch, loss Loss, lastRound network.Ro
 // ReadTraderRevisions returns the revision of each trader's last change, also of those that are revoked.
 func ReadTraderRevisions(state pebble.Reader) (map[network.Identity]uint64, error) {
 	revisions := map[network.Identity]uint64{}
-	err := scanRange(state, []byte{prefixRevision, 0}, []byte{prefixRevision + 1}, func(key, value []byte) (bool, error) {
+	err := statekv.ScanRange(state, []byte{prefixRevision, 0}, []byte{prefixRevision + 1}, func(key, value []byte) (bool, error) {
 		revisions[network.Identity(key[1:])] = binary.BigEndian.Uint64(value)
 		return true, nil
 	})
@@ -134,10 +136,10 @@ func (l *Log) ListRevokedTraders() (revisions map[network.Identity]uint64, err e
 func (l *Log) ListRoundsAtRisk() (roundset.Set, error) {
 	var rounds []network.Round
 	err := l.viewWithProgress(func(state pebble.Reader, progress *Progress) (err error) {
-		for _, prefix := range []byte{prefixBidsExtent, prefixRound} {
-			first := makeRoundKey(prefix, progress.ClosedThrough+1)
-			err = errors.Join(err, scanRange(state, first, []byte{prefix + 1}, func(key, _ []byte) (bool, error) {
-				rounds = append(rounds, decodeRound(key[1:]))
+		for _, prefix := range []byte{prefixBidsExtent, migrate.PrefixRound} {
+			first := statekv.MakeRoundKey(prefix, progress.ClosedThrough+1)
+			err = errors.Join(err, statekv.ScanRange(state, first, []byte{prefix + 1}, func(key, _ []byte) (bool, error) {
+				rounds = append(rounds, statekv.DecodeRound(key[1:]))
 				return true, nil
 			}))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -41,10 +42,10 @@ type idGroup struct {
 
 func (w *idWindow) load(state pebble.Reader) (err error) {
 	*w = idWindow{}
-	if w.floor, err = readUint64(state, []byte{prefixWindow}); err != nil {
+	if w.floor, err = statekv.ReadUint64(state, []byte{prefixWindow}); err != nil {
 		return err
 	}
-	return scanRange(state, makeWindowKey(w.floor), []byte{prefixWindow + 1}, func(key, value []byte) (bool, error) {
+	return statekv.ScanRange(state, makeWindowKey(w.floor), []byte{prefixWindow + 1}, func(key, value []byte) (bool, error) {
 		if len(value) == 0 || len(value)%8 != 0 {
 			return false, fmt.Errorf("value has %d bytes, expected a positive multiple of 8", len(value))
 		}
@@ -54,7 +55,7 @@ func (w *idWindow) load(state pebble.Reader) (err error) {
 }
 
 func makeWindowKey(sequence uint64) []byte {
-	return appendUint64(append(make([]byte, 0, 9), prefixWindow), sequence)
+	return statekv.AppendUint64(append(make([]byte, 0, 9), prefixWindow), sequence)
 }
 
 func (g idGroup) countBids() int { return len(g.value)/8 - 1 }
@@ -97,7 +98,7 @@ func (w *idWindow) saveGroup(batch *pebble.Batch, group idGroup) error {
 // trim drops the oldest groups that are beyond either bound.
 func (w *idWindow) trim(batch *pebble.Batch, closedThrough network.Round) error {
 	floor := w.floor
-	for len(w.groups) > 0 && (w.bidCount > maxWindowBids || closedThrough-decodeRound(w.groups[0].value) > maxWindowRounds) {
+	for len(w.groups) > 0 && (w.bidCount > maxWindowBids || closedThrough-statekv.DecodeRound(w.groups[0].value) > maxWindowRounds) {
 		w.bidCount -= w.groups[0].countBids()
 		w.floor, w.groups[0] = w.groups[0].sequence, idGroup{}
 		w.groups = w.groups[1:]
@@ -108,5 +109,5 @@ func (w *idWindow) trim(batch *pebble.Batch, closedThrough network.Round) error 
 	if w.floor == floor {
 		return nil
 	}
-	return batch.Set([]byte{prefixWindow}, appendUint64(nil, w.floor), nil)
+	return batch.Set([]byte{prefixWindow}, statekv.AppendUint64(nil, w.floor), nil)
 }

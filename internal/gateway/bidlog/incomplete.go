@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 )
 
@@ -41,8 +42,8 @@ func (n *incompleteRounds) load(state pebble.Reader) error {
 }
 
 func readRoundSet(state pebble.Reader, prefix byte) (rounds roundset.Set, err error) {
-	err = scanRange(state, []byte{prefix}, []byte{prefix + 1}, func(key, _ []byte) (bool, error) {
-		rounds = rounds.Union(roundset.New(decodeRound(key[1:]), decodeRound(key[9:])))
+	err = statekv.ScanRange(state, []byte{prefix}, []byte{prefix + 1}, func(key, _ []byte) (bool, error) {
+		rounds = rounds.Union(roundset.New(statekv.DecodeRound(key[1:]), statekv.DecodeRound(key[9:])))
 		return true, nil
 	})
 	return rounds, err
@@ -50,7 +51,7 @@ func readRoundSet(state pebble.Reader, prefix byte) (rounds roundset.Set, err er
 
 func addRoundSet(batch *pebble.Batch, prefix byte, rounds roundset.Set) (err error) {
 	for _, span := range rounds {
-		err = errors.Join(err, batch.Set(appendUint64(makeRoundKey(prefix, span.First), span.Last), nil, nil))
+		err = errors.Join(err, batch.Set(statekv.AppendUint64(statekv.MakeRoundKey(prefix, span.First), span.Last), nil, nil))
 	}
 	return err
 }
@@ -111,7 +112,7 @@ func (m *Machine) discardSegments(batch *pebble.Batch, lost segment.Rounds) (rou
 		if id.Kind == segment.KindBids {
 			delete(m.openRounds, id.Round)
 		}
-		err = errors.Join(err, batch.Delete(makeRoundKey(extentPrefixes[id.Kind], id.Round), nil))
+		err = errors.Join(err, batch.Delete(statekv.MakeRoundKey(extentPrefixes[id.Kind], id.Round), nil))
 	}
 	if len(lost.Archive) > 0 {
 		// Without their cursors, the keypers are asked for every attestation that the archive lacks.

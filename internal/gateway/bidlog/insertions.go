@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -89,7 +90,7 @@ func (l *Log) planInsertion(
 	}
 	restored := computeProof(len(records), insertion)
 	isVerified = !slices.ContainsFunc(gapIndexes, func(index int) bool { return !bytes.Equal(computeProof(index, logged), restored) })
-	return append(appendUint64([]byte{commandInsertAttestations}, round), insertion...), isVerified, nil
+	return append(statekv.AppendUint64([]byte{commandInsertAttestations}, round), insertion...), isVerified, nil
 }
 
 func containsAttestations(records, encoded []byte) bool {

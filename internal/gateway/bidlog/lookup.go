@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/migrate"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -50,7 +51,7 @@ func (l *Log) findBids(ctx context.Context, names []segment.BidName,
 	err = l.readHistory(func(state pebble.Reader, stored *Progress) (_ bool, err error) {
 		progress = *stored
 		for i := 0; progress.hasLegacyRounds() && i < len(names) && err == nil; i++ {
-			findings.Records[i], err = readLegacyRecord(state, names[i].Trader, names[i].ID)
+			findings.Records[i], err = migrate.ReadRecord(state, names[i].Trader, names[i].ID)
 		}
 		return progress.Format == LegacyFormat, err
 	}, func(store *segment.Store, sequence uint64) error {

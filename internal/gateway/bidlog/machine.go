@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -101,7 +102,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, command []byte) (resu
 		err = writeProgress(batch, m.progress)
 	}
 	if next := m.store.GetSequence(); err == nil && next != sequence {
-		err = batch.Set(sequenceKey, appendUint64(nil, next), nil)
+		err = batch.Set(sequenceKey, statekv.AppendUint64(nil, next), nil)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("apply bid log entry %d: %w", index, err)

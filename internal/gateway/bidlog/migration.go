@@ -3,25 +3,20 @@ package bidlog
 import (
 	"context"
 	"errors"
-	"time"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/migrate"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // The migration moves what LegacyFormat stored to segments, oldest first. It consists of replicated commands, so a
 // power loss replays it like any other, and each is small enough to run between two batches of live bids. A closed
 // round is copied, then settled, which makes readers use the segment, and then purged from the state database.
-
-const (
-	// One command copies at most purgeBatchSize bids or migrationBatchBytes, and as many bytes of attestations.
-	migrationBatchBytes = 256 << 10
-	// Each round costs a few seeks, however small it is.
-	migrationBatchRounds = 64
-)
 
 // ActivateFormat changes the format at the current log index. It moves no data.
 // The group's formats above SegmentFormat only add commands, so they leave Progress.Format as it is.
@@ -30,16 +25,16 @@ func (m *Machine) ActivateFormat(batch *pebble.Batch, format uint32) error {
 		return nil
 	}
 	progress := &m.progress
-	iterator, err := batch.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixRound}, UpperBound: []byte{prefixRound + 1}})
+	iterator, err := batch.NewIter(&pebble.IterOptions{LowerBound: []byte{migrate.PrefixRound}, UpperBound: []byte{migrate.PrefixRound + 1}})
 	if err != nil {
 		return err
 	}
 	if iterator.Last() {
-		progress.LegacyThrough = decodeRound(iterator.Key()[1:])
+		progress.LegacyThrough = statekv.DecodeRound(iterator.Key()[1:])
 	}
 	progress.Format = SegmentFormat
 	m.initializeCutoff()
-	progress.LegacyAttestationsFrom, _, err = findRound(batch, prefixAttestations, 1)
+	progress.LegacyAttestationsFrom, _, err = statekv.FindRound(batch, migrate.PrefixAttestations, 1)
 	clear(m.openRounds)
 	return errors.Join(err, iterator.Close(), writeProgress(batch, *progress))
 }
@@ -73,103 +68,83 @@ func (m *Machine) applyMigrate(batch *pebble.Batch, mayCopy bool) error {
 	if !mayCopy {
 		return nil
 	}
-	if err := m.copyBids(batch); err != nil {
-		return err
-	}
-	return m.moveAttestations(batch)
-}
-
-// copyBids continues with the oldest closed round that is not copied. Its extent says where.
-func (m *Machine) copyBids(batch *pebble.Batch) error {
-	progress, remainingBytes := &m.progress, migrationBatchBytes
-	last := min(progress.ClosedThrough, progress.LegacyThrough)
-	for count := 0; count < migrationBatchRounds && remainingBytes > 0 && progress.CopiedThrough < last; count++ {
-		round, bidCount, err := findRound(batch, prefixRound, max(progress.CopiedThrough, progress.ExpiredThrough)+1)
-		if err != nil || round == 0 || round > last {
-			progress.CopiedThrough = last
-			return err
-		}
-		id := segment.GetBidsID(round)
-		err = m.copyRound(legacyRound{batch, round, bidCount}, &remainingBytes)
-		if err := errors.Join(err, m.saveExtent(batch, id)); err != nil {
-			return err
-		}
-		if m.store.GetExtent(id).Count < bidCount {
-			return nil
-		}
-		progress.CopiedThrough = round
-	}
-	return nil
-}
-
-func (m *Machine) copyRound(legacy legacyRound, remainingBytes *int) error {
-	var indexes []uint64
-	var points []bid.Point
-	err := legacy.scanHeaders(m.store.GetExtent(segment.GetBidsID(legacy.round)).Count, legacy.bidCount, func(header *Header) bool {
-		indexes, points = append(indexes, header.Index), append(points, header.Point)
-		*remainingBytes -= max(int(header.Size), migrationBatchBytes/purgeBatchSize)
-		return *remainingBytes > 0
-	})
+	var err error
+	retained := roundset.Range{First: progress.ExpiredThrough + 1, Last: min(progress.ClosedThrough, progress.LegacyThrough)}
+	progress.CopiedThrough, err = migrate.CopyBids(batch, m.store, progress.CopiedThrough, retained,
+		func(id segment.ID) error { return m.saveExtent(batch, id) })
 	if err != nil {
 		return err
 	}
-	return legacy.seekBids(prefixBody, indexes, func(_, value []byte) error {
-		sealed, err := bid.Parse(value)
-		if err == nil {
-			_, err = m.store.AppendBid(sealed, points[0][coordinateSize:], time.Time{}, idindex.ComputeKey(sealed.Trader, sealed.ID))
-		}
-		points = points[1:]
-		return err
-	})
-}
-
-func (m *Machine) moveAttestations(batch *pebble.Batch) error {
-	progress, remainingBytes := &m.progress, migrationBatchBytes
-	if progress.LegacyAttestationsFrom == 0 {
-		return nil
-	}
-	lower := makeRoundKey(prefixAttestations, progress.LegacyAttestationsFrom)
-	progress.LegacyAttestationsFrom = 0
-	return scanRange(batch, lower, []byte{prefixAttestations + 1}, func(key, value []byte) (bool, error) {
-		round := decodeRound(key[1:])
-		if remainingBytes <= 0 {
-			progress.LegacyAttestationsFrom = round
-			return false, nil
-		}
-		remainingBytes -= max(len(value), migrationBatchBytes/migrationBatchRounds)
-		return true, errors.Join(m.archiveAttestations(batch, round, value), batch.Delete(key, nil))
-	})
+	progress.LegacyAttestationsFrom, err = migrate.MoveAttestations(batch, progress.LegacyAttestationsFrom,
+		func(round network.Round, encoded []byte) error { return m.archiveAttestations(batch, round, encoded) })
+	return err
 }
 
 // purgeBids deletes the oldest expired or settled bids from the state database.
-// It resumes from a stored position, so it never scans tombstones.
 func (m *Machine) purgeBids(batch *pebble.Batch) error {
-	progress, remaining := &m.progress, purgeBatchSize
+	progress := &m.progress
 	end := max(progress.ExpiredThrough, progress.SettledThrough) + 1
 	if !progress.hasLegacyRounds() || progress.PurgeRound >= end {
 		return nil
 	}
-	lower := makeBidKey(prefixHeader, progress.PurgeRound, progress.PurgeIndex)
-	err := scanRange(batch, lower, makeRoundKey(prefixHeader, end), func(key, value []byte) (bool, error) {
-		var header Header
-		if err := decodeHeader(key, value, &header); err != nil {
-			return false, err
+	next, err := migrate.PurgeBids(batch, progress.getPurgePosition(), end, func(round network.Round, header *Header) error {
+		if header.Index < legacyQuota.openBids {
+			return nil
 		}
-		round := decodeRound(key[1:])
-		progress.PurgeRound, progress.PurgeIndex = round, header.Index+1
-		remaining--
-		if header.Index >= legacyQuota.openBids {
-			if err := batch.Delete(makeReservedKey(round, header.Trader), nil); err != nil {
-				return false, err
-			}
-		}
-		return remaining > 0, errors.Join(
-			batch.Delete(makeIDKey(header.Trader, header.ID), nil),
-			batch.Delete(makeBidKey(prefixBody, round, header.Index), nil),
-			batch.Delete(key, nil))
+		return batch.Delete(makeReservedKey(round, header.Trader), nil)
 	})
-	if remaining > 0 {
-		progress.PurgeRound, progress.PurgeIndex = end, 0
-	}
+	progress.PurgeRound, progress.PurgeIndex = next.Round, next.Index
 	return err
+}
+
+func (p Progress) getPurgePosition() migrate.Position {
+	return migrate.Position{Round: p.PurgeRound, Index: p.PurgeIndex}
+}
+
+func (p Progress) hasLegacyRounds() bool { return p.Format == LegacyFormat || p.LegacyThrough > 0 }
+
+func (p Progress) hasLegacyAttestations() bool {
+	return p.Format == LegacyFormat || p.LegacyAttestationsFrom > 0
+}
+
+// readLegacyCount returns the number of bids in round, or 0 if its bids are in a segment.
+func readLegacyCount(state pebble.Reader, progress *Progress, round network.Round) (uint64, error) {
+	if !progress.hasLegacyRounds() {
+		return 0, nil
+	}
+	return statekv.ReadUint64(state, statekv.MakeRoundKey(migrate.PrefixRound, round))
+}
+
+// applySubmitAbsent and applyLegacySubmit are for a Raft log of format 1, which a start replays. Nothing proposes their commands.
+func (m *Machine) applySubmitAbsent(batch *pebble.Batch, body []byte) ([]byte, error) {
+	if len(body) < 8 {
+		return nil, nil
+	}
+	return m.applyLegacySubmit(batch, body[8:])
+}
+
+func (m *Machine) applyLegacySubmit(batch *pebble.Batch, body []byte) (_ []byte, err error) {
+	items, valid := migrate.DecodeSubmit(body)
+	if !valid {
+		return nil, nil
+	}
+	verdicts := slices.Repeat([]byte{byte(verdictCheckAgain)}, len(items))
+	if m.progress.Format != LegacyFormat {
+		return verdicts, nil // The command was in flight during the activation, and its IDs may be in a segment.
+	}
+	for i, item := range items {
+		record, err := migrate.ReadRecord(batch, item.Sealed.Trader, item.Sealed.ID)
+		if err != nil {
+			return nil, err
+		}
+		verdict, open, err := m.admitBid(batch, item.Sealed, m.getAdmissionStatus(&m.progress, item.Sealed, item.Hash, record))
+		if err == nil && open != nil {
+			err = migrate.WriteBid(batch, item, open.bidCount-1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		verdicts[i] = byte(verdict)
+	}
+	return verdicts, m.saveOpenRounds(batch)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -30,7 +31,7 @@ var (
 )
 
 func makeReservedKey(round network.Round, trader network.Identity) []byte {
-	return append(makeRoundKey(prefixReserved, round), trader[:]...)
+	return append(statekv.MakeRoundKey(prefixReserved, round), trader[:]...)
 }
 
 // commandMarkFull has network.Round items. Only a rebuild, which activates format 4 first, appends it.
@@ -43,7 +44,7 @@ func makeFullKey(round network.Round) []byte { return makeReservedKey(round, net
 func EncodeFullRounds(rounds []network.Round) []byte {
 	command := []byte{commandMarkFull}
 	for _, round := range rounds {
-		command = appendUint64(command, round)
+		command = statekv.AppendUint64(command, round)
 	}
 	return command
 }
@@ -53,7 +54,7 @@ func (m *Machine) applyMarkFull(batch *pebble.Batch, round network.Round) error 
 		return nil
 	}
 	delete(m.openRounds, round)
-	return batch.Set(makeFullKey(round), appendUint64(nil, uint64(math.MaxUint64)), nil)
+	return batch.Set(makeFullKey(round), statekv.AppendUint64(nil, uint64(math.MaxUint64)), nil)
 }
 
 // reserveBid charges sealed to its round, unless the round has no room for it.
@@ -72,17 +73,17 @@ func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *open
 		return false, nil
 	}
 	key := makeReservedKey(sealed.Round, sealed.Trader)
-	count, err := readUint64(batch, key)
+	count, err := statekv.ReadUint64(batch, key)
 	if err != nil || count >= maxReservedBids {
 		return false, err
 	}
-	return true, batch.Set(key, appendUint64(nil, count+1), nil)
+	return true, batch.Set(key, statekv.AppendUint64(nil, count+1), nil)
 }
 
 // deleteRoundKeys deletes the keys under prefix of the rounds first to last, which are closing.
 func deleteRoundKeys(batch *pebble.Batch, prefix byte, first, last network.Round) error {
 	var keys [][]byte
-	err := scanRange(batch, makeRoundKey(prefix, first), makeRoundKey(prefix, last+1), func(key, _ []byte) (bool, error) {
+	err := statekv.ScanRange(batch, statekv.MakeRoundKey(prefix, first), statekv.MakeRoundKey(prefix, last+1), func(key, _ []byte) (bool, error) {
 		keys = append(keys, slices.Clone(key))
 		return true, nil
 	})

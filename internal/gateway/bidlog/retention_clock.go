@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -58,11 +59,11 @@ func (c *RetentionClock) scanOpenings(state pebble.Reader, progress *Progress) e
 	maxRoundCount := max(timelyOpeningRounds, uint64(maxOpeningInterval/c.period))
 	c.uncounted = c.uncounted.Subtract(roundset.New(1, progress.ExpiredThrough))
 	c.scannedThrough = max(c.scannedThrough, progress.ExpiredThrough)
-	err := scanRange(state, makeRoundKey(prefixOpened, c.scannedThrough+1), []byte{prefixOpened + 1}, func(key, value []byte) (bool, error) {
+	err := statekv.ScanRange(state, statekv.MakeRoundKey(prefixOpened, c.scannedThrough+1), []byte{prefixOpened + 1}, func(key, value []byte) (bool, error) {
 		// LegacyFormat stores no first round, because every opening has a key.
-		opened := roundset.Range{First: c.scannedThrough + 1, Last: decodeRound(key[1:])}
+		opened := roundset.Range{First: c.scannedThrough + 1, Last: statekv.DecodeRound(key[1:])}
 		if len(value) >= 16 {
-			opened.First = decodeRound(value[8:])
+			opened.First = statekv.DecodeRound(value[8:])
 		}
 		if opened.Count() > maxRoundCount {
 			c.uncounted = append(c.uncounted, roundset.Range{First: opened.First, Last: opened.Last - 1})

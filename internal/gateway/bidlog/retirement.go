@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 )
 
 // Gateways learn of their market's retirement at different times, and a proposal can be in flight for any time.
@@ -38,7 +40,7 @@ func (l *Log) ReadRetirement() (retirement Retirement, err error) {
 
 func readRetirement(state pebble.Reader) (retirement Retirement, err error) {
 	size := binary.Size(retirement)
-	err = readValue(state, retirementKey, size, func(value []byte) { retirement = decodeItems[Retirement](value[:size])[0] })
+	err = statekv.ReadValue(state, retirementKey, size, func(value []byte) { retirement = decodeItems[Retirement](value[:size])[0] })
 	return retirement, err
 }
 

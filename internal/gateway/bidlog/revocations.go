@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -37,11 +38,11 @@ type revocationSet struct{ atomic.Pointer[sync.Map] }
 
 func (r *revocationSet) load(state pebble.Reader) error {
 	revoked := &sync.Map{}
-	err := scanRange(state, []byte{prefixRevocation}, []byte{prefixRevocation + 1}, func(key, _ []byte) (bool, error) {
+	err := statekv.ScanRange(state, []byte{prefixRevocation}, []byte{prefixRevocation + 1}, func(key, _ []byte) (bool, error) {
 		revoked.Store(credential.ID(key[1:]), true)
 		return true, nil
 	})
-	markErr := scanRange(state, []byte{prefixRecoveryTime}, []byte{prefixRecoveryTime + 1}, func(key, value []byte) (bool, error) {
+	markErr := statekv.ScanRange(state, []byte{prefixRecoveryTime}, []byte{prefixRecoveryTime + 1}, func(key, value []byte) (bool, error) {
 		revoked.Store(network.Identity(key[1:]), time.UnixMilli(int64(binary.BigEndian.Uint64(value))))
 		return true, nil
 	})
@@ -62,7 +63,7 @@ func (m *Machine) applyRecoveryMark(batch *pebble.Batch, mark RecoveryMark) erro
 	}
 	m.revocations.Load().Store(mark.RootKey, recoveredAt)
 	value := binary.BigEndian.AppendUint64(nil, uint64(mark.UnixMillis))
-	return batch.Set(makeIdentityKey(prefixRecoveryTime, mark.RootKey), value, nil)
+	return batch.Set(statekv.MakeIdentityKey(prefixRecoveryTime, mark.RootKey), value, nil)
 }
 
 // GetRecoveryTime returns the time of the last RecoveryMark of rootKey, or the zero time.
@@ -72,7 +73,7 @@ func (l *Log) GetRecoveryTime(rootKey network.Identity) time.Time {
 
 func (m *Machine) applyRevokeCredential(batch *pebble.Batch, id credential.ID) error {
 	m.revocations.Load().Store(id, true)
-	return batch.Set(makeIdentityKey(prefixRevocation, network.Identity(id)), nil, nil)
+	return batch.Set(statekv.MakeIdentityKey(prefixRevocation, network.Identity(id)), nil, nil)
 }
 
 // RevokeCredentials records that the credentials with ids are revoked, and waits until this replica has applied that.

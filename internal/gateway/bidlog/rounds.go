@@ -7,7 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/migrate"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -21,7 +23,7 @@ func (l *Log) readHistory(readState func(pebble.Reader, *Progress) (isFound bool
 	var isFound bool
 	err := l.viewWithProgress(func(state pebble.Reader, progress *Progress) (err error) {
 		if isFound, err = readState(state, progress); err == nil && !isFound {
-			sequence, err = readUint64(state, sequenceKey)
+			sequence, err = statekv.ReadUint64(state, sequenceKey)
 		}
 		return err
 	})
@@ -44,7 +46,7 @@ func skipState(pebble.Reader, *Progress) (isFound bool, err error) { return fals
 var ErrStateReplaced = errors.New("the bid log's state was replaced during the read; retry")
 
 // readRound reads a retained round from wherever its bids are.
-func (l *Log) readRound(round network.Round, readLegacy func(legacyRound) error,
+func (l *Log) readRound(round network.Round, readLegacy func(migrate.Round) error,
 	readSegment func(context.Context, *segment.Store) error,
 ) error {
 	return l.readHistory(func(state pebble.Reader, progress *Progress) (bool, error) {
@@ -52,7 +54,7 @@ func (l *Log) readRound(round network.Round, readLegacy func(legacyRound) error,
 		if err := errors.Join(err, progress.CheckRetained(round)); err != nil || bidCount == 0 {
 			return false, err
 		}
-		return true, readLegacy(legacyRound{state, round, bidCount})
+		return true, readLegacy(migrate.OpenRound(state, round, bidCount))
 	}, func(store *segment.Store, _ uint64) error {
 		// The store bounds its own wait for a repair.
 		return readSegment(context.Background(), store)
@@ -67,7 +69,7 @@ func joinPoint(encapsulation *network.G1, coordinate []byte) (point bid.Point) {
 	return point
 }
 
-func (h *Header) setBid(stored *segment.Bid) *Header {
+func fillHeader(h *Header, stored *segment.Bid) *Header {
 	h.Index, h.Trader, h.ID, h.Hash, h.Encapsulation = stored.Index, stored.Trader, stored.ID, stored.Hash, stored.Point
 	h.Point, h.Size = joinPoint(&stored.Point, stored.Coordinate), uint32(len(stored.Bytes()))
 	return h
@@ -76,27 +78,21 @@ func (h *Header) setBid(stored *segment.Bid) *Header {
 // ScanHeaders visits the headers of round from firstIndex on, until visit returns
 // false. The header is valid only during the call.
 func (l *Log) ScanHeaders(round network.Round, firstIndex uint64, visit func(*Header) bool) error {
-	return l.readRound(round, func(legacy legacyRound) error {
-		return legacy.scanHeaders(firstIndex, legacy.bidCount, visit)
+	return l.readRound(round, func(legacy migrate.Round) error {
+		return legacy.ScanHeaders(firstIndex, legacy.GetBidCount(), visit)
 	}, func(ctx context.Context, store *segment.Store) error {
 		var header Header
-		return store.ScanBids(ctx, round, firstIndex, func(stored *segment.Bid) bool { return visit(header.setBid(stored)) })
+		return store.ScanBids(ctx, round, firstIndex, func(stored *segment.Bid) bool { return visit(fillHeader(&header, stored)) })
 	})
 }
 
 // ReadHeaders visits the headers of round at indexes, which must ascend. The header is valid only during the call.
 func (l *Log) ReadHeaders(round network.Round, indexes []uint64, visit func(*Header)) error {
 	var header Header
-	return l.readRound(round, func(legacy legacyRound) error {
-		return legacy.seekBids(prefixHeader, indexes, func(key, value []byte) error {
-			err := decodeHeader(key, value, &header)
-			if err == nil {
-				visit(&header)
-			}
-			return err
-		})
+	return l.readRound(round, func(legacy migrate.Round) error {
+		return legacy.ReadHeaders(indexes, visit)
 	}, func(ctx context.Context, store *segment.Store) error {
-		return store.ReadBids(ctx, round, indexes, func(stored *segment.Bid) { visit(header.setBid(stored)) })
+		return store.ReadBids(ctx, round, indexes, func(stored *segment.Bid) { visit(fillHeader(&header, stored)) })
 	})
 }
 
@@ -114,11 +110,8 @@ func (l *Log) ReadBodies(round network.Round, indexes []uint64) ([][]byte, error
 		size := copy(buffer, body)
 		bodies, buffer = append(bodies, buffer[:size:size]), buffer[size:]
 	}
-	err := l.readRound(round, func(legacy legacyRound) error {
-		return legacy.seekBids(prefixBody, indexes, func(_, value []byte) error {
-			addBody(value)
-			return nil
-		})
+	err := l.readRound(round, func(legacy migrate.Round) error {
+		return legacy.ReadBodies(indexes, addBody)
 	}, func(ctx context.Context, store *segment.Store) error {
 		return store.ReadBids(ctx, round, indexes, func(stored *segment.Bid) { addBody(stored.Bytes()) })
 	})
@@ -128,8 +121,8 @@ func (l *Log) ReadBodies(round network.Round, indexes []uint64) ([][]byte, error
 // ReadBidHashes returns the hashes of the bids of round from firstIndex on, in log order.
 // The caller must not modify them.
 func (l *Log) ReadBidHashes(round network.Round, firstIndex uint64) (hashes []network.Hash, err error) {
-	err = l.readRound(round, func(legacy legacyRound) (err error) {
-		hashes, err = legacy.readHashes(firstIndex)
+	err = l.readRound(round, func(legacy migrate.Round) (err error) {
+		hashes, err = legacy.ReadHashes(firstIndex)
 		return err
 	}, func(ctx context.Context, store *segment.Store) (err error) {
 		hashes, err = store.ReadBidHashes(ctx, round, firstIndex)
@@ -140,8 +133,8 @@ func (l *Log) ReadBidHashes(round network.Round, firstIndex uint64) (hashes []ne
 
 // ReadBidCount returns the number of bids that this replica has applied to round.
 func (l *Log) ReadBidCount(round network.Round) (bidCount uint64, err error) {
-	err = l.readRound(round, func(legacy legacyRound) error {
-		bidCount = legacy.bidCount
+	err = l.readRound(round, func(legacy migrate.Round) error {
+		bidCount = legacy.GetBidCount()
 		return nil
 	}, func(ctx context.Context, store *segment.Store) (err error) {
 		bidCount, _, err = store.ReadRoundSize(ctx, round)
@@ -152,8 +145,8 @@ func (l *Log) ReadBidCount(round network.Round) (bidCount uint64, err error) {
 
 // ReadRoundSize is ReadBidCount with the total size of the sealed bids. It reads no segment of bids.
 func (l *Log) ReadRoundSize(round network.Round) (bidCount, sealedByteCount uint64, err error) {
-	err = l.readRound(round, func(legacy legacyRound) error {
-		return legacy.scanHeaders(0, legacy.bidCount, func(header *Header) bool {
+	err = l.readRound(round, func(legacy migrate.Round) error {
+		return legacy.ScanHeaders(0, legacy.GetBidCount(), func(header *Header) bool {
 			bidCount, sealedByteCount = bidCount+1, sealedByteCount+uint64(header.Size)
 			return true
 		})

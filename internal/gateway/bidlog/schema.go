@@ -23,7 +23,7 @@
 //	'e'         the store's sequence
 //	'w' ...     the ID window; see id_window.go
 //
-// legacy.go has the keys of format 1.
+// Package migrate has the keys of format 1.
 package bidlog
 
 import (
@@ -36,6 +36,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -60,12 +61,8 @@ const (
 
 const (
 	hashSize        = len(network.Hash{})
-	identitySize    = len(network.Identity{})
-	idSize          = len(bid.ID{})
 	pointSize       = len(bid.Point{})
 	minSealedSize   = bid.MaxSealedSize - bid.MaxPayloadSize + 256
-	recordSize      = 8 + 8 + hashSize
-	headerSize      = identitySize + idSize + hashSize + len(network.G1{}) + pointSize + 4
 	attestationSize = 2 + 8 + len(network.Signature{})
 )
 
@@ -116,7 +113,7 @@ func writeProgress(batch *pebble.Batch, progress Progress) error {
 func readProgress(state pebble.Reader) (Progress, error) {
 	progress := Progress{Format: LegacyFormat}
 	var decodeErr error
-	err := readValue(state, []byte{prefixProgress}, 8, func(value []byte) {
+	err := statekv.ReadValue(state, []byte{prefixProgress}, 8, func(value []byte) {
 		switch format := binary.BigEndian.Uint64(value); format {
 		case LegacyFormat:
 			value = slices.Concat(value, make([]byte, binary.Size(progress)-legacyProgressSize))
@@ -134,70 +131,4 @@ func readProgress(state pebble.Reader) (Progress, error) {
 type Record = segment.Record
 
 // Header describes a stored bid without its ciphertext.
-type Header struct {
-	// Index is the bid's position in its round's log order.
-	Index         uint64
-	Trader        network.Identity
-	ID            bid.ID
-	Hash          network.Hash
-	Encapsulation network.G1
-	Point         bid.Point
-	// Size is the length of the sealed bid.
-	Size uint32
-}
-
-func appendUint64[T ~uint64](buffer []byte, value T) []byte {
-	return binary.BigEndian.AppendUint64(buffer, uint64(value))
-}
-
-func decodeRound(data []byte) network.Round { return network.Round(binary.BigEndian.Uint64(data)) }
-
-func makeRoundKey(prefix byte, round network.Round) []byte {
-	return appendUint64(append(make([]byte, 0, 17), prefix), round)
-}
-
-func makeIdentityKey(prefix byte, identity network.Identity) []byte {
-	return append(append(make([]byte, 0, 1+identitySize+idSize), prefix), identity[:]...)
-}
-
-// readValue passes the value of key to visit, unless the key is absent. The value
-// has at least minimumSize bytes and is valid only during the call.
-func readValue(state pebble.Reader, key []byte, minimumSize int, visit func(value []byte)) error {
-	value, closer, err := state.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	if err != nil {
-		return fmt.Errorf("read key %x: %w", key, err)
-	}
-	defer closer.Close()
-	if len(value) < minimumSize {
-		return fmt.Errorf("read key %x: value has %d bytes, expected at least %d", key, len(value), minimumSize)
-	}
-	visit(value)
-	return nil
-}
-
-// scanRange visits the keys from lower to upper, exclusive, until visit returns false.
-func scanRange(state pebble.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := state.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return fmt.Errorf("scan from key %x: %w", lower, err)
-	}
-	for more := iterator.First(); more; more = more && iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			more, err = visit(iterator.Key(), value)
-		}
-		if err != nil {
-			return errors.Join(fmt.Errorf("read key %x: %w", iterator.Key(), err), iterator.Close())
-		}
-	}
-	return iterator.Close()
-}
-
-// readUint64 returns the integer that starts the value of key, or 0 if the key is absent.
-func readUint64(state pebble.Reader, key []byte) (number uint64, err error) {
-	err = readValue(state, key, 8, func(value []byte) { number = binary.BigEndian.Uint64(value) })
-	return number, err
-}
+type Header = segment.Header

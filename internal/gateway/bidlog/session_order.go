@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -46,7 +47,7 @@ func (s *Submission) GetSessionKey() SessionKey {
 }
 
 func (k SessionKey) encode() []byte {
-	return appendUint64(append(makeRoundKey(prefixSession, k.Round), k.Trader[:]...), k.SessionID)
+	return statekv.AppendUint64(append(statekv.MakeRoundKey(prefixSession, k.Round), k.Trader[:]...), k.SessionID)
 }
 
 // ReadLastNumbers returns the number of the last bid that this replica has applied for each of keys. It is 0 in a closed round.
@@ -54,7 +55,7 @@ func (l *Log) ReadLastNumbers(keys []SessionKey) ([]uint64, error) {
 	numbers := make([]uint64, len(keys))
 	return numbers, l.group.View(func(state pebble.Reader) (err error) {
 		for i := 0; i < len(keys) && err == nil; i++ {
-			numbers[i], err = readUint64(state, keys[i].encode())
+			numbers[i], err = statekv.ReadUint64(state, keys[i].encode())
 		}
 		return err
 	})
@@ -120,7 +121,7 @@ func (o *sessionOrder) checkPosition(state pebble.Reader, index int, item append
 	key := SessionKey{item.sealed.Round, item.sealed.Trader, position.SessionID}
 	if last = o.lastNumbers[key]; last == nil {
 		last = &lastNumber{key: key.encode()}
-		last.number, err = readUint64(state, last.key)
+		last.number, err = statekv.ReadUint64(state, last.key)
 		o.lastNumbers[key] = last
 	}
 	switch {
@@ -147,7 +148,7 @@ func (o *sessionOrder) recordVerdict(index int, last *lastNumber, verdict Verdic
 
 func (o *sessionOrder) saveNumbers(batch *pebble.Batch) (err error) {
 	for _, last := range o.changed {
-		err = errors.Join(err, batch.Set(last.key, appendUint64(nil, last.number), nil))
+		err = errors.Join(err, batch.Set(last.key, statekv.AppendUint64(nil, last.number), nil))
 	}
 	return err
 }

@@ -7,7 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/migrate"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -23,11 +25,11 @@ var ErrUnsettled = errors.New("the round is not settled")
 // isReady is false if the migration has yet to copy the round.
 func findUnsettledRound(state pebble.Reader, progress *Progress, first network.Round,
 ) (round network.Round, bidCount uint64, isReady bool, err error) {
-	round, bidCount, err = findRound(state, prefixBidsExtent, first)
+	round, bidCount, err = statekv.FindRound(state, prefixBidsExtent, first)
 	if err != nil || !progress.hasLegacyRounds() {
 		return round, bidCount, true, err
 	}
-	legacy, legacyCount, err := findRound(state, prefixRound, first)
+	legacy, legacyCount, err := statekv.FindRound(state, migrate.PrefixRound, first)
 	if legacy == 0 || round != 0 && round < legacy {
 		return round, bidCount, true, err
 	}
@@ -76,10 +78,10 @@ func (m *Machine) applySettle(batch *pebble.Batch, set proof.BidSet) error {
 		return err
 	}
 	if round <= progress.LegacyThrough {
-		err = batch.Delete(makeRoundKey(prefixRound, round), nil)
+		err = batch.Delete(statekv.MakeRoundKey(migrate.PrefixRound, round), nil)
 	}
 	return errors.Join(err,
-		batch.Delete(makeRoundKey(prefixBidsExtent, round), nil), m.saveExtent(batch, segment.GetArchiveID(round)))
+		batch.Delete(statekv.MakeRoundKey(prefixBidsExtent, round), nil), m.saveExtent(batch, segment.GetArchiveID(round)))
 }
 
 // ReadBidSet returns the kept bid set of a settled or expired round, or else ErrUnsettled.
@@ -93,7 +95,7 @@ func (l *Log) ReadBidSet(ctx context.Context, round network.Round) (set proof.Bi
 			return false, ErrUnsettled
 		}
 		set = proof.ComputeBidSet(round, nil)
-		return true, readValue(state, makeRoundKey(prefixRound, round), 8+hashSize, func(value []byte) {
+		return true, statekv.ReadValue(state, statekv.MakeRoundKey(migrate.PrefixRound, round), 8+hashSize, func(value []byte) {
 			set = proof.BidSet{Round: round, BidCount: binary.BigEndian.Uint64(value), Root: network.Hash(value[8:])}
 		})
 	}, func(store *segment.Store, _ uint64) (err error) {

@@ -11,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/migrate"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -126,7 +128,7 @@ func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrd
 		return nil, nil
 	}
 	verdicts := make([]byte, len(items))
-	stored := idGroup{value: appendUint64(make([]byte, 0, 8+8*len(items)), m.progress.ClosedThrough)}
+	stored := idGroup{value: statekv.AppendUint64(make([]byte, 0, 8+8*len(items)), m.progress.ClosedThrough)}
 	keys, fingerprints := make([]idindex.Key, len(items)), make([]uint64, len(items))
 	for i, item := range items {
 		keys[i] = idindex.ComputeKey(item.sealed.Trader, item.sealed.ID)
@@ -148,7 +150,7 @@ func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrd
 		verdict, open, err := m.admitBid(batch, item.sealed, status)
 		if order.recordVerdict(i, last, verdict); err == nil && open != nil {
 			stored.sequence, err = m.writeBid(batch, item, keys[i], open)
-			stored.value, mayBeStored[fingerprints[i]] = appendUint64(stored.value, fingerprints[i]), true
+			stored.value, mayBeStored[fingerprints[i]] = statekv.AppendUint64(stored.value, fingerprints[i]), true
 		}
 		if err != nil {
 			return nil, err
@@ -167,7 +169,7 @@ func (m *Machine) writeBid(batch *pebble.Batch, item appendItem, key idindex.Key
 		return m.store.AppendBid(item.sealed, item.coordinate, time.Time{}, key)
 	}
 	point := joinPoint(&item.sealed.Point, item.coordinate)
-	err = writeLegacyBid(batch, legacyItem{item.sealed, item.sealed.ComputeHash(), point[:]}, open.bidCount-1)
+	err = migrate.WriteBid(batch, migrate.Bid{Sealed: item.sealed, Hash: item.sealed.ComputeHash(), Point: point[:]}, open.bidCount-1)
 	return m.store.AdvanceSequence(), err
 }
 
@@ -193,7 +195,7 @@ func (m *Machine) admitBid(batch *pebble.Batch, sealed *bid.Sealed, status Admis
 	open := m.openRounds[sealed.Round]
 	if open == nil {
 		legacyCount, err := readLegacyCount(batch, &m.progress, sealed.Round)
-		fullCount, fullErr := readUint64(batch, makeFullKey(sealed.Round))
+		fullCount, fullErr := statekv.ReadUint64(batch, makeFullKey(sealed.Round))
 		if err := errors.Join(err, fullErr); err != nil {
 			return 0, nil, err
 		}
@@ -217,7 +219,7 @@ func (m *Machine) saveOpenRounds(batch *pebble.Batch) (err error) {
 	for _, round := range m.changedRounds {
 		open := m.openRounds[round]
 		if open.isChanged = false; open.isLegacy {
-			err = errors.Join(err, batch.Set(makeRoundKey(prefixRound, round), appendUint64(nil, open.bidCount), nil))
+			err = errors.Join(err, batch.Set(statekv.MakeRoundKey(migrate.PrefixRound, round), statekv.AppendUint64(nil, open.bidCount), nil))
 		} else {
 			err = errors.Join(err, m.saveExtent(batch, segment.GetBidsID(round)))
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -80,10 +81,10 @@ func NewUnguardedChangeID() (id [16]byte) {
 // revocations. So the first command raises the revision beyond that log's. lostRevision is the highest known one.
 // That command also revokes every trader, unless the log has reached requiredRevision by then.
 func EncodeLostChanges(state pebble.Reader, revoked []network.Identity, lostRevision, requiredRevision uint64) (commands [][]byte, err error) {
-	revision, err := readUint64(state, []byte{prefixRevision})
+	revision, err := statekv.ReadUint64(state, []byte{prefixRevision})
 	// The bound keeps a false record from making the revision wrap around.
 	minimum := max(min(lostRevision, math.MaxInt64), revision) + lostEnrolmentCount
-	commands = [][]byte{appendUint64(appendUint64([]byte{commandRaiseRevision}, minimum), requiredRevision)}
+	commands = [][]byte{statekv.AppendUint64(statekv.AppendUint64([]byte{commandRaiseRevision}, minimum), requiredRevision)}
 	for chunk := range slices.Chunk(revoked, maxRepeatedTraders) {
 		traders := convert.Map(chunk, func(identity network.Identity) Trader { return Trader{Identity: identity} })
 		command, encodeErr := TraderChange{NewUnguardedChangeID(), math.MaxUint64, true, traders}.encode()
@@ -96,17 +97,17 @@ type raiseItem struct{ MinimumRevision, RequiredRevision uint64 }
 
 // applyRaiseRevision lists the traders only now, because a rebuild also commits entries that its survivor had not applied.
 func (m *Machine) applyRaiseRevision(batch *pebble.Batch, item raiseItem) error {
-	revision, err := readUint64(batch, []byte{prefixRevision})
+	revision, err := statekv.ReadUint64(batch, []byte{prefixRevision})
 	if err != nil {
 		return err
 	}
-	raised := appendUint64(nil, max(revision+1, item.MinimumRevision))
+	raised := statekv.AppendUint64(nil, max(revision+1, item.MinimumRevision))
 	var revoked []network.Identity
 	if revision < item.RequiredRevision {
 		revoked, err = listEnrolledTraders(batch)
 	}
 	for _, identity := range revoked {
-		err = errors.Join(err, m.applyRevoke(batch, identity), batch.Set(makeIdentityKey(prefixRevision, identity), raised, nil))
+		err = errors.Join(err, m.applyRevoke(batch, identity), batch.Set(statekv.MakeIdentityKey(prefixRevision, identity), raised, nil))
 	}
 	return errors.Join(err, batch.Set([]byte{prefixRevision}, raised, nil))
 }
@@ -134,8 +135,8 @@ func (l *Log) readUnrevokedRevision(traders []Trader) (revision uint64, err erro
 	err = l.group.View(func(state pebble.Reader) (err error) {
 		for _, trader := range traders {
 			isEnrolled := false
-			changedAt, err := readUint64(state, makeIdentityKey(prefixRevision, trader.Identity))
-			err = errors.Join(err, readValue(state, makeIdentityKey(prefixTrader, trader.Identity), 0, func([]byte) { isEnrolled = true }))
+			changedAt, err := statekv.ReadUint64(state, statekv.MakeIdentityKey(prefixRevision, trader.Identity))
+			err = errors.Join(err, statekv.ReadValue(state, statekv.MakeIdentityKey(prefixTrader, trader.Identity), 0, func([]byte) { isEnrolled = true }))
 			if err != nil {
 				return err
 			}
@@ -143,7 +144,7 @@ func (l *Log) readUnrevokedRevision(traders []Trader) (revision uint64, err erro
 				return fmt.Errorf("trader %s: %w", trader.Identity, ErrTraderRevoked)
 			}
 		}
-		revision, err = readUint64(state, []byte{prefixRevision})
+		revision, err = statekv.ReadUint64(state, []byte{prefixRevision})
 		return err
 	})
 	return revision, err
@@ -199,22 +200,22 @@ func (m *Machine) applyTraderChange(batch *pebble.Batch, body []byte) (result []
 		return nil, nil // A malformed command has no effect.
 	}
 	traders, resultKey := decodeItems[Trader](body[headerSize:]), append([]byte{prefixChangeResult}, header.ID[:]...)
-	if err := readValue(batch, resultKey, 0, func(value []byte) { result = slices.Clone(value) }); err != nil || result != nil {
+	if err := statekv.ReadValue(batch, resultKey, 0, func(value []byte) { result = slices.Clone(value) }); err != nil || result != nil {
 		return result, err
 	}
-	revision, err := readUint64(batch, []byte{prefixRevision})
+	revision, err := statekv.ReadUint64(batch, []byte{prefixRevision})
 	if err != nil {
 		return nil, err
 	}
 	for _, trader := range traders {
-		changedAt, err := readUint64(batch, makeIdentityKey(prefixRevision, trader.Identity))
+		changedAt, err := statekv.ReadUint64(batch, statekv.MakeIdentityKey(prefixRevision, trader.Identity))
 		if err != nil || changedAt > header.KnownRevision {
-			return append(appendUint64(nil, revision), 1), err
+			return append(statekv.AppendUint64(nil, revision), 1), err
 		}
 	}
 
 	revision++
-	encodedRevision := appendUint64(nil, revision)
+	encodedRevision := statekv.AppendUint64(nil, revision)
 	result = slices.Concat(encodedRevision, make([]byte, 1+len(traders)))
 	for index, trader := range traders {
 		if _, isEnrolled := m.traders.getRateLimit(trader.Identity); isEnrolled {
@@ -225,7 +226,7 @@ func (m *Machine) applyTraderChange(batch *pebble.Batch, body []byte) (result []
 		} else {
 			err = m.applyEnroll(batch, trader)
 		}
-		if err := errors.Join(err, batch.Set(makeIdentityKey(prefixRevision, trader.Identity), encodedRevision, nil)); err != nil {
+		if err := errors.Join(err, batch.Set(statekv.MakeIdentityKey(prefixRevision, trader.Identity), encodedRevision, nil)); err != nil {
 			return nil, err
 		}
 	}
@@ -235,9 +236,9 @@ func (m *Machine) applyTraderChange(batch *pebble.Batch, body []byte) (result []
 
 // rememberResult stores result under resultKey, in place of the oldest remembered one.
 func rememberResult(batch *pebble.Batch, revision uint64, resultKey, result []byte) error {
-	slotKey := appendUint64([]byte{prefixChangeResult}, revision%rememberedChangeCount)
+	slotKey := statekv.AppendUint64([]byte{prefixChangeResult}, revision%rememberedChangeCount)
 	var oldestKey []byte
-	err := readValue(batch, slotKey, 0, func(id []byte) { oldestKey = append([]byte{prefixChangeResult}, id...) })
+	err := statekv.ReadValue(batch, slotKey, 0, func(id []byte) { oldestKey = append([]byte{prefixChangeResult}, id...) })
 	if err == nil && oldestKey != nil {
 		err = batch.Delete(oldestKey, nil)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -50,19 +51,19 @@ func (m *Machine) applyEnroll(batch *pebble.Batch, trader Trader) error {
 	defer m.traders.mutex.Unlock()
 	m.traders.limits[trader.Identity] = trader.BidsPerSecond
 	value := binary.BigEndian.AppendUint32(nil, trader.BidsPerSecond)
-	return batch.Set(makeIdentityKey(prefixTrader, trader.Identity), value, nil)
+	return batch.Set(statekv.MakeIdentityKey(prefixTrader, trader.Identity), value, nil)
 }
 
 func (m *Machine) applyRevoke(batch *pebble.Batch, identity network.Identity) error {
 	m.traders.mutex.Lock()
 	defer m.traders.mutex.Unlock()
 	delete(m.traders.limits, identity)
-	return batch.Delete(makeIdentityKey(prefixTrader, identity), nil)
+	return batch.Delete(statekv.MakeIdentityKey(prefixTrader, identity), nil)
 }
 
 // scanTraders visits the traders whose identity sorts above after, until visit returns false.
 func scanTraders(state pebble.Reader, after []byte, visit func(Trader) bool) error {
-	return scanRange(state, slices.Concat([]byte{prefixTrader}, after, []byte{0}), []byte{prefixTrader + 1}, func(key, value []byte) (bool, error) {
+	return statekv.ScanRange(state, slices.Concat([]byte{prefixTrader}, after, []byte{0}), []byte{prefixTrader + 1}, func(key, value []byte) (bool, error) {
 		return visit(Trader{network.Identity(key[1:]), binary.BigEndian.Uint32(value)}), nil
 	})
 }

@@ -19,7 +19,9 @@ import (
 const prefetchWorkerCount = 32
 
 // InvalidateUnfinalizedSegments implements replication.History.
-func (s *Repairer) InvalidateUnfinalizedSegments() error { return s.store.InvalidateUnfinalizedSegments() }
+func (s *Repairer) InvalidateUnfinalizedSegments() error {
+	return s.store.InvalidateUnfinalizedSegments()
+}
 
 // PrepareSnapshot implements replication.History.
 //

@@ -119,3 +119,16 @@ func (s *Store) ReadBids(ctx context.Context, round network.Round, indexes []uin
 		return nil
 	})
 }
+
+// Header describes a stored bid without its ciphertext.
+type Header struct {
+	// Index is the bid's position in its round's log order.
+	Index         uint64
+	Trader        network.Identity
+	ID            bid.ID
+	Hash          network.Hash
+	Encapsulation network.G1
+	Point         bid.Point
+	// Size is the length of the sealed bid.
+	Size uint32
+}
