@@ -215,7 +215,21 @@ func (d *deriver) finishKeySources(ctx context.Context, bids *decryptedBids) err
 		wrongCounts[correction.Worker]++
 	}
 	for worker, count := range wrongCounts {
-		o.exchange.handleWrongValues(d.workers[worker].record, o.target.Round, count)
+		if record := d.workers[worker].record; count > 0 && d.hasSamePoints(worker) {
+			o.exchange.handleWrongValues(record, o.target.Round, count)
+		} else if count > 0 {
+			o.exchange.handleValuesOfUnknownBids(record, o.target.Round)
+		}
 	}
 	return nil
+}
+
+// hasSamePoints reports whether a wrong value is the fault of worker. A gateway is asked by index,
+// so an honest one pairs other points if another gateway has given the client a false bid set.
+func (d *deriver) hasSamePoints(worker int) bool {
+	if worker >= len(d.opening.gateways) {
+		return true
+	}
+	_, hasSigned := d.opening.signers.Load(d.opening.gateways[worker])
+	return hasSigned
 }

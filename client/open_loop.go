@@ -65,6 +65,8 @@ type opening struct {
 	events   chan func() error
 	// isCheckingClock is set during the query of checkClock.
 	isCheckingClock atomic.Bool
+	// signers has the *endpoint of each gateway that has signed bidSet as a key.
+	signers sync.Map
 
 	// The fields below belong to the goroutine of run.
 	fetcher *fetcher

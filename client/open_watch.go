@@ -116,6 +116,7 @@ func (o *opening) handleSize(gateway *endpoint, bidCount, byteCount uint64, set 
 		if bidCount = max(bidCount, set.BidCount); set.BidSet != o.bidSet.BidSet {
 			return newConflictError("gateways %s and %s signed different bid sets", o.bidSet.Gateway, set.Gateway)
 		}
+		o.signers.Store(gateway, nil)
 	}
 	o.fetcher.growRound(bidCount, byteCount)
 	if o.bidSet != nil && o.fetcher.bidCount > o.bidSet.BidCount {

@@ -21,6 +21,8 @@ const (
 	LocalWorkerName = "this client"
 	// upgradeCheckInterval is how often an opener of an older version is asked for pairing values again.
 	upgradeCheckInterval = time.Minute
+	// disputedWorkerSuspension bounds how often a lying gateway that withholds its bid set causes a recomputation.
+	disputedWorkerSuspension = 10 * time.Minute
 	// droppedWorkerSuspension outlasts any Exchange.
 	droppedWorkerSuspension = 100 * 365 * 24 * time.Hour
 )
@@ -114,11 +116,15 @@ func (e *Exchange) handleWorkerError(worker *workerRecord, err error, isOpener b
 	}
 }
 
-// handleWrongValues drops worker if count is positive.
+// handleValuesOfUnknownBids suspends a gateway whose values do not fit a bid set that it has not signed. Either may be false.
+func (e *Exchange) handleValuesOfUnknownBids(gateway *workerRecord, round network.Round) {
+	gateway.keyProfiles.suspendProfiles(disputedWorkerSuspension)
+	e.logWarning("a gateway's pairing values do not fit a bid set that it has not signed; they have been recomputed",
+		gateway.name, "worker", gateway.name, "round", round)
+}
+
+// handleWrongValues drops a worker that has sent count wrong values.
 func (e *Exchange) handleWrongValues(worker *workerRecord, round network.Round, count int) {
-	if count == 0 {
-		return
-	}
 	message := "this client has computed wrong pairing values; check its hardware"
 	if worker.wrongValueCount.Add(uint64(count)); worker.isDropped() {
 		worker.keyProfiles.suspendProfiles(droppedWorkerSuspension)
