@@ -413,6 +413,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [After `declare-lost`, two of five gateways acknowledged bids](bugs/two-copies-after-declare-lost.md)
 - [An honest gateway is dropped for another's false bid set](bugs/honest-gateway-dropped.md)
 - [Two damaged survivors wait for each other, and block the recovery](bugs/two-damaged-survivors.md)
+- [Two flipped bits made a small file irreparable](bugs/flipped-bit-in-a-parity-page.md)
 - [A gateway and a trader could choose a bid's price after the key was out](bugs/two-outcomes-of-a-bid.md)
 - [Two restored registry disks can lose acknowledged commands](bugs/two-restored-registry-disks.md)
 - [A recovery asked for the start of a removed gateway that was running](bugs/unapplied-entries-of-a-removed-gateway.md)

@@ -9,7 +9,8 @@
 //
 // A stripe has 20 parity pages, or as many as it has data pages if those are fewer.
 // It survives the loss of that many pages, so any extent of 64 KiB can be restored,
-// and the whole of a file of up to 80 KiB.
+// and the whole of a file of up to 80 KiB. If too few parity pages are intact, their
+// checksums correct one flipped bit in each.
 //
 // Invariants:
 //   - A page is written only if it was rebuilt from pages whose checksums match.
@@ -55,6 +56,21 @@ func appendChecksum(buffer, data []byte) []byte {
 
 func hasChecksum(data, checksum []byte) bool {
 	return crc32.Checksum(data, crcTable) == binary.BigEndian.Uint32(checksum)
+}
+
+// correctFlippedBit inverts the one bit that gives data its checksum, and reports whether there is such a bit.
+func correctFlippedBit(data, checksum []byte) bool {
+	syndrome := crc32.Checksum(data, crcTable) ^ binary.BigEndian.Uint32(checksum)
+	// The last bit changes a CRC by the polynomial, and each earlier bit by one more step of the shift register.
+	bitSyndrome := uint32(crc32.Castagnoli)
+	for bitIndex := 8*len(data) - 1; bitIndex >= 0; bitIndex-- {
+		if bitSyndrome == syndrome {
+			data[bitIndex/8] ^= 1 << (bitIndex % 8)
+			return true
+		}
+		bitSyndrome = bitSyndrome>>1 ^ (bitSyndrome&1)*crc32.Castagnoli
+	}
+	return false
 }
 
 func encodeHeader(coveredSize int64) []byte {
@@ -166,12 +182,18 @@ func (s *stripe) restorePages(parityFile io.ReaderAt, fileSize int64) (restored 
 			restored, s.pages[index] = append(restored, index), page[:0]
 		}
 	}
-	usableCount := 0
+	intactCount := 0
 	for index, page := range s.pages[dataPageCount:] {
 		if index < parityCount && hasChecksum(page, checksums[(dataCount+index)*checksumSize:]) {
-			usableCount++
+			intactCount++
 		} else {
 			s.pages[dataPageCount+index] = page[:0]
+		}
+	}
+	usableCount := intactCount
+	for index, page := range s.pages[dataPageCount:][:parityCount] {
+		if len(restored) > usableCount && len(page) == 0 && correctFlippedBit(page[:pageSize], checksums[(dataCount+index)*checksumSize:]) {
+			s.pages[dataPageCount+index], usableCount = page[:pageSize], usableCount+1
 		}
 	}
 	if len(restored) > usableCount {
@@ -182,5 +204,11 @@ func (s *stripe) restorePages(parityFile io.ReaderAt, fileSize int64) (restored 
 	if err == nil && len(restored) > 0 {
 		err = encoder.ReconstructData(s.pages)
 	}
-	return restored, usableCount == parityCount, err
+	for _, index := range restored {
+		// Wider damage to a parity page can have the checksum of one flipped bit.
+		if err == nil && usableCount > intactCount && !hasChecksum(s.pages[index], checksums[index*checksumSize:]) {
+			err = fmt.Errorf("rebuilt page %d after offset %d does not match its checksum: %w", index, s.offset, datadir.ErrCorrupt)
+		}
+	}
+	return restored, intactCount == parityCount, err
 }

@@ -1,6 +1,9 @@
 package parity
 
 import (
+	"crypto/subtle"
+	"encoding/binary"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"path/filepath"
@@ -192,4 +195,36 @@ func TestTransientReadErrorChangesNoByte(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, slices.Equal(expected, readFile(t, disk, "/file")), "reads fail after %d", firstFailure)
 	}
+}
+
+// A file of one page, such as a manifest, has only one parity page.
+func TestFlippedBitsInAPageAndInItsOnlyParityPageAreRepaired(t *testing.T) {
+	for _, bitIndex := range []int{0, 7, 4003, 8*pageSize - 1} {
+		disk, expected := createProtectedFile(t, 1000)
+		expectedParity := readFile(t, disk, "/file"+Suffix)
+		damagedParity := slices.Clone(expectedParity)
+		damagedParity[len(damagedParity)-pageSize+bitIndex/8] ^= 1 << (bitIndex % 8)
+		writeFile(t, disk, "/file"+Suffix, damagedParity)
+		require.NoError(t, faultfs.FlipBit(disk, "/file", 500))
+		_, err := NewDirectory(disk, "/").RepairFile("file")
+		require.NoError(t, err, "bit %d", bitIndex)
+		require.Equal(t, expected, readFile(t, disk, "/file"))
+		require.Equal(t, expectedParity, readFile(t, disk, "/file"+Suffix))
+	}
+}
+
+func TestMiscorrectedParityPageChangesNoByte(t *testing.T) {
+	disk, _ := createProtectedFile(t, pageSize)
+	require.NoError(t, faultfs.RewriteFile(disk, "/file"+Suffix, func(data []byte) []byte {
+		// Adding the generator polynomial keeps the checksum, so only the flipped bit shows in it.
+		subtle.XORBytes(data[100:], data[100:], binary.LittleEndian.AppendUint64(nil, crc32.Castagnoli<<1|1))
+		data[200] ^= 1
+		return data
+	}))
+	require.NoError(t, faultfs.FlipBit(disk, "/file", 500))
+	expected := readFile(t, disk, "/file")
+	_, err := NewDirectory(disk, "/").RepairFile("file")
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	require.ErrorContains(t, err, "rebuilt page")
+	require.Equal(t, expected, readFile(t, disk, "/file"))
 }
