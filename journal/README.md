@@ -362,6 +362,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Repair and salvage gave up data that had an intact copy](bugs/repair-gives-up-intact-data.md)
 - [A repeated salvage declared later, intact rounds lost](bugs/repeated-salvage-loses-later-rounds.md)
 - [An enrolment reordered the bids of one request](bugs/request-reordered-by-enrolment.md)
+- [A receipt could have more holders than its round's reservation](bugs/reservation-with-fewer-holders.md)
 - [A group stopped if one member restarted while two were down](bugs/restart-while-two-are-down.md)
 - [A restarting node was reported as running but not diallable](bugs/restarting-peer-called-undiallable.md)
 - [A restore from recent copies lost acknowledged bids without a mark](bugs/restore-from-recent-copies.md)

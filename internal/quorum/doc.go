@@ -11,6 +11,7 @@
 //     A timeout never counts as a holder.
 //   - A read needs t answers, and waits CallTimeout for the rest. It shares a keyper with each confirmed write, and
 //     one copy decides, because no keyper can forge it. W holders therefore tolerate W − 22 wiped or lying keypers.
+//   - A keyper holds a value only if it also has those of the register's dependencies (dependencies.go).
 //   - The key of a removed member may be stolen, so its entry needs 22 copies until a member has merged it.
 //   - Writes go to the serving committee. Reads also go to its predecessors until it has copied their entries,
 //     and no keyper votes for their retirement before it has (refill.go).

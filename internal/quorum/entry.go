@@ -57,8 +57,9 @@ func includesVersion(versions []*version, other *version) bool {
 	})
 }
 
-func includesEntry(e, other *entry) bool {
-	return includesVersion([]*version{e.GetVersion()}, other.GetVersion()) || includesVersion(e.GetMergedVersions(), other.GetVersion())
+// includesValue reports whether e includes the value with version other.
+func includesValue(e *entry, other *version) bool {
+	return includesVersion([]*version{e.GetVersion()}, other) || includesVersion(e.GetMergedVersions(), other)
 }
 
 func computeDigest(networkID network.Hash, e *entry) network.Hash {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -42,6 +43,8 @@ type Config[T proto.Message] struct {
 	GetFence func(T) []uint64
 	// CallOlderKeyper replaces a write to a keyper without registers. It may be nil.
 	CallOlderKeyper func(ctx context.Context, keyper network.Identity, value T) error
+	// Dependencies are other registers of Group. Each holder of a write also has what this process has confirmed in them before.
+	Dependencies []Dependency
 }
 
 // Register is one process's handle on a value at the keypers. It is safe for concurrent use.
@@ -60,6 +63,8 @@ type Register[T proto.Message] struct {
 	// hasNewSession is set if mergedVersions has a session that signed lacks.
 	hasNewSession bool
 	signed        *entry
+	// confirmed is the latest signed entry whose write has succeeded.
+	confirmed *entry
 	// fetchTokens has the token in each keyper's last answer, and fetchCount counts their changes.
 	fetchTokens map[network.Identity]uint64
 	fetchCount  uint64
@@ -193,7 +198,8 @@ func (r *Register[T]) writeValue(ctx context.Context, value T, durability Durabi
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, err)
 	}
-	request := &peerpb.QuorumRequest{Entry: signed, AwaitsSync: durability == Synced}
+	required := listConfirmedEntries(r.config.Dependencies)
+	request := &peerpb.QuorumRequest{Entry: signed, AwaitsSync: durability == Synced, RequiredVersions: convert.Map(required, (*entry).GetVersion)}
 	if hasQuery {
 		request.Query = r.newQuery()
 	}
@@ -209,12 +215,18 @@ func (r *Register[T]) writeValue(ctx context.Context, value T, durability Durabi
 		r.recordFetchToken(keyper, answer.GetFetchToken())
 		switch received <- answer; {
 		case answer.GetIsFull():
-			return fmt.Errorf("its register %q is full", r.config.Name)
+			return newFullError(signed)
 		case hasQuery && answer.GetIsUnreadable():
 			return errUnreadable
 		}
-		return r.client.checkAnswer(committee, request, answer)
+		if err := r.client.checkAnswer(committee, request, answer); err != nil || !answer.GetLacksRequiredVersion() {
+			return err
+		}
+		return r.client.sendEntries(ctx, keyper, required, durability)
 	})
+	if err == nil {
+		r.recordConfirmedEntry(signed)
+	}
 	close(received)
 	var answers []*peerpb.QuorumResponse
 	for answer := range received {

@@ -109,6 +109,13 @@ func (s *storage) findEntries(query *peerpb.QuorumQuery) []*entry {
 	return s.table.findEntries(query)
 }
 
+// findVersion is table.findVersion.
+func (s *storage) findVersion(group Group, required *version) (changeNumber uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.table.findVersion(group, required)
+}
+
 func (s *storage) getChangeCount() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

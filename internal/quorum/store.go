@@ -75,6 +75,9 @@ func (s *Store) checkRequest(caller network.Identity, request *peerpb.QuorumRequ
 			return fmt.Errorf("%s is not the entry's signer, or no member of group %x", caller, e.GetGroup())
 		}
 	}
+	if count := len(request.GetRequiredVersions()); count >= maxRegisterCount {
+		return fmt.Errorf("request has %d required versions, expected fewer than %d", count, maxRegisterCount)
+	}
 	if group := request.GetQuery().GetGroup(); request.GetQuery() != nil && (len(group) != len(Group{}) || !s.client.topology.MayRead(Group(group), caller)) {
 		return fmt.Errorf("%s may not read the registers of group %.32x", caller, group)
 	}
@@ -105,6 +108,10 @@ func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload 
 		response.SpacingMicroseconds = uint64(s.ChargeCall(caller).Microseconds())
 		if changeNumber = s.storage.addEntry(e, true); changeNumber == 0 {
 			response.IsFull, query = true, &peerpb.QuorumQuery{Group: e.GetGroup(), Name: e.GetName(), KnownVersions: listVersions(e)}
+		}
+		for _, required := range request.GetRequiredVersions() {
+			requiredNumber := s.storage.findVersion(Group(e.GetGroup()), required)
+			changeNumber, response.LacksRequiredVersion = max(changeNumber, requiredNumber), response.LacksRequiredVersion || requiredNumber == 0
 		}
 	}
 	// These follow the write. So a fetch or a handover that has missed the entry precedes them, and they show it.

@@ -31,9 +31,9 @@ func (t *table) addEntry(added *entry, isBounded bool) (changeNumber uint64) {
 	var kept []heldEntry
 	size := len(added.GetValue())
 	for _, held := range t.registers[group][name] {
-		if includesEntry(held.entry, added) {
+		if includesValue(held.entry, added.GetVersion()) {
 			return held.changeNumber
-		} else if !includesEntry(added, held.entry) {
+		} else if !includesValue(added, held.GetVersion()) {
 			kept, size = append(kept, held), size+len(held.GetValue())
 		}
 	}
@@ -61,6 +61,18 @@ func (t *table) findEntries(query *peerpb.QuorumQuery) (entries []*entry) {
 		}
 	}
 	return entries
+}
+
+// findVersion returns the number of a change from which a register of group includes required, or 0 if none does.
+func (t *table) findVersion(group Group, required *version) (changeNumber uint64) {
+	for _, register := range t.registers[group] {
+		for _, held := range register {
+			if includesValue(held.entry, required) {
+				return held.changeNumber
+			}
+		}
+	}
+	return 0
 }
 
 // listChanges returns the entries that were added after the change with previousNumber.

@@ -48,9 +48,11 @@ func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuv
 			return nil, err
 		}
 		var lookup bidlog.Lookup
-		err = s.barrier.ConfirmDecision(ctx, func() (err error) {
-			lookup, err = s.log.LookupBid(ctx, trader, id)
-			return err
+		err = s.barrier.ConfirmReceipts(ctx, func() (rounds []network.Round, err error) {
+			if lookup, err = s.log.LookupBid(ctx, trader, id); lookup.Found {
+				rounds = []network.Round{lookup.Record.Round}
+			}
+			return rounds, err
 		})
 		if err != nil {
 			return nil, err

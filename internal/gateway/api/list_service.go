@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // listService is the part of BidService that gives a trader the receipts of its own bids.
@@ -48,9 +49,9 @@ func (s *listService) ListBids(ctx context.Context, request *connect.Request[tuv
 			return nil, err
 		}
 		var page bidlist.Page
-		err = s.barrier.ConfirmDecision(ctx, func() (err error) {
+		err = s.barrier.ConfirmReceipts(ctx, func() (_ []network.Round, err error) {
 			page, err = s.lister.ReadPage(ctx, trader, start, includesOpen)
-			return err
+			return convert.Map(page.Receipts, func(receipt proof.Receipt) network.Round { return receipt.Round }), err
 		})
 		if err != nil {
 			return nil, err

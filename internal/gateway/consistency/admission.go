@@ -36,10 +36,23 @@ func (b *Barrier) ConfirmAdmission(ctx context.Context, admit func() ([]admissio
 		if len(decided) > 0 && err == nil {
 			err = b.waitForRefusingCloses(ctx, decided)
 		}
+		if rounds := listDuplicateRounds(decided); len(rounds) > 0 && err == nil {
+			err = b.witness.RepeatReservations(ctx, rounds)
+		}
 		b.flagIncompleteRounds(decided)
 		return len(decided) > 0, err
 	})
 	return outcomes, err
+}
+
+// listDuplicateRounds returns the rounds of the bids that an earlier call has stored, perhaps at another gateway.
+func listDuplicateRounds(decided []*admission.Outcome) (rounds []network.Round) {
+	for _, outcome := range decided {
+		if outcome.Verdict == bidlog.VerdictDuplicate {
+			rounds = append(rounds, outcome.Sealed.Round)
+		}
+	}
+	return rounds
 }
 
 // flagIncompleteRounds follows the reads behind the verdicts, so that it sees each recovery that has affected them.

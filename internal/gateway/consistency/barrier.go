@@ -71,6 +71,17 @@ func (b *Barrier) ConfirmDecision(ctx context.Context, decide func() error) erro
 	return b.witness.Confirm(ctx, func() (bool, error) { return true, decide() })
 }
 
+// ConfirmReceipts is ConfirmDecision for a read of stored bids that get receipts. findRounds returns their rounds.
+func (b *Barrier) ConfirmReceipts(ctx context.Context, findRounds func() ([]network.Round, error)) error {
+	return b.ConfirmDecision(ctx, func() error {
+		rounds, err := findRounds()
+		if err != nil {
+			return err
+		}
+		return b.witness.RepeatReservations(ctx, rounds)
+	})
+}
+
 // WaitClosed returns once round has its final bid set.
 func (b *Barrier) WaitClosed(ctx context.Context, round network.Round) error {
 	return b.announcer.waitClosed(ctx, round)

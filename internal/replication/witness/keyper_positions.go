@@ -22,9 +22,9 @@ import (
 // recordName is the register at the keypers from which a starting registry node learns a market's record.
 const recordName = "record"
 
-func newRecordRegister(keypers *quorum.Client, mesh transport.Caller, market network.Hash) *quorum.Register[*record] {
+func newRecordRegister(keypers *quorum.Client, mesh transport.Caller, market network.Hash, dependencies ...quorum.Dependency) *quorum.Register[*record] {
 	return quorum.NewRegister(keypers, quorum.Config[*record]{
-		Group: quorum.Group(market), Name: recordName, Merge: mergeRecords, Check: checkRecord,
+		Group: quorum.Group(market), Name: recordName, Merge: mergeRecords, Check: checkRecord, Dependencies: dependencies,
 		GetFence: func(value *record) []uint64 {
 			return []uint64{value.GetNumber(), value.GetGroupId(), value.GetFenceTerm()}
 		},
@@ -49,14 +49,13 @@ type keyperPositions struct {
 	wasLifted bool
 }
 
-func newKeyperPositions(keypers *quorum.Client, mesh transport.Caller, market network.Hash) *keyperPositions {
+// newKeyperPositions makes each holder of a position hold the term starts and reserved too, because a recovery needs all three.
+func newKeyperPositions(keypers *quorum.Client, mesh transport.Caller, market network.Hash, reserved quorum.Dependency) *keyperPositions {
 	mergeAll := func(a, b *peerpb.TermStarts) *peerpb.TermStarts {
 		return &peerpb.TermStarts{Starts: mergeTermStarts(replication.MaxTermStartCount, a.GetStarts(), b.GetStarts())}
 	}
-	return &keyperPositions{
-		keypers: keypers, record: newRecordRegister(keypers, mesh, market),
-		termStarts: quorum.NewRegister(keypers, quorum.Config[*peerpb.TermStarts]{Group: quorum.Group(market), Name: "term-starts", Merge: mergeAll}),
-	}
+	termStarts := quorum.NewRegister(keypers, quorum.Config[*peerpb.TermStarts]{Group: quorum.Group(market), Name: "term-starts", Merge: mergeAll})
+	return &keyperPositions{keypers: keypers, record: newRecordRegister(keypers, mesh, market, termStarts, reserved), termStarts: termStarts}
 }
 
 // selectSyncedFields returns the fields that change rarely enough for an fsync at each keyper.

@@ -138,14 +138,28 @@ func (r *reserver) forgetConfirmations() {
 	wakeup.Signal(r.reportDue)
 }
 
+func (c *Client) reserveAtKeypers(ctx context.Context, rounds []network.Round) error {
+	if !c.reserver.requestRounds(rounds) {
+		wakeup.Signal(c.reserver.reportDue) // The registry's round trip runs at the same time.
+	}
+	c.keyperReserver.requestRounds(c.reserver.requestThrough(c.log.GetClosedRound()), false)
+	return c.keyperReserver.waitConfirmed(ctx, rounds)
+}
+
+// RepeatReservations takes the rounds of stored bids, which another process may have reserved at fewer keypers than run now.
+// Each keyper that confirms a later position then holds their reservations. A closed round needs none, because the record covers it.
+func (c *Client) RepeatReservations(ctx context.Context, rounds []network.Round) error {
+	closedRound := c.log.GetClosedRound()
+	if open := slices.DeleteFunc(slices.Clone(rounds), func(round network.Round) bool { return round <= closedRound }); len(open) > 0 {
+		return c.reserveAtKeypers(ctx, open)
+	}
+	return nil
+}
+
 // ReserveRounds returns once a registry majority and the keypers know that rounds may get bids. That
 // takes a round trip only for a round far from the closed one and from earlier bids.
 func (c *Client) ReserveRounds(ctx context.Context, rounds []network.Round) error {
-	if !c.reserver.requestRounds(rounds) {
-		wakeup.Signal(c.reserver.reportDue) // Both round trips run at once.
-	}
-	c.keyperReserver.requestRounds(c.reserver.requestThrough(c.log.GetClosedRound()), false)
-	if err := c.keyperReserver.waitConfirmed(ctx, rounds); err != nil {
+	if err := c.reserveAtKeypers(ctx, rounds); err != nil {
 		return err
 	}
 	for {

@@ -1,6 +1,7 @@
 package recoverytest
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -115,4 +117,81 @@ func checkReservationWithoutKeypers(t *testing.T, history registryHistory) {
 	require.True(t, slices.ContainsFunc(marked, func(rounds *tuvalov1.IncompleteRounds) bool {
 		return rounds.GetFirstRound() <= uint64(lostRound) && uint64(lostRound) <= rounds.GetLastRound()
 	}), "the marks are %v, expected round %d", marked, lostRound)
+}
+
+// Two of four keypers hold a reservation, and three later confirm a receipt for its round, so one of those may be wiped.
+func TestEachKeyperThatConfirmsAReceiptHoldsItsReservation(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// A restarted gateway has no reservations, like any gateway that has not admitted the bid itself.
+		restartsGateway bool
+		requestReceipt  func(r *run, stored *bid.Sealed) error
+	}{
+		"new bid": {false, func(r *run, stored *bid.Sealed) error {
+			sealed, err := r.client.Seal(r.ctx, r.TraderKey, stored.Round, []byte(payload))
+			if err == nil {
+				_, err = r.client.Submit(r.ctx, sealed)
+			}
+			return err
+		}},
+		"resent bid": {true, func(r *run, stored *bid.Sealed) error {
+			_, err := r.client.Submit(r.ctx, stored)
+			return err
+		}},
+		"lookup": {true, func(r *run, stored *bid.Sealed) error {
+			_, err := r.client.LookupBid(r.ctx, r.TraderKey, stored.ID)
+			return err
+		}},
+		"list": {true, func(r *run, stored *bid.Sealed) error {
+			for _, err := range r.client.ListBids(r.ctx, r.TraderKey, client.ListOptions{FirstRound: stored.Round}) {
+				return err
+			}
+			return errors.New("ListBids returned no receipt")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// With long rounds, the gateway rarely extends its reservations, which writes all of them again.
+			options := devnet.Options{KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: 5 * time.Second, EpochDuration: time.Hour}
+			cluster := devnettest.OpenInProcess(devnettest.NewContext(t), t, options)
+			cluster.StartNodes()
+			r := newRun(t, cluster.Cluster, "", 1)
+			require.NoError(t, r.exchange.EnrollTraders(r.ctx, client.Trader{Identity: getIdentity(r.TraderKey)}))
+			keypers, restored := cluster.GetNodes(network.RoleKeyper), cluster.GetNodes(network.RoleGateway, network.RoleRegistry)
+			gateway, backup := cluster.GetNodes(network.RoleGateway)[0], t.TempDir()
+			for _, member := range restored {
+				member.Stop()
+				require.NoError(t, copyDisk(filepath.Join(backup, member.Name), member.Config.DataDirectory))
+				member.Start()
+			}
+			r.waitUntilCurrent(r.gateways)
+
+			cluster.Links.Block(func(from, to string) bool { return from == gateway.PeerAddress && hasPeerAddress(keypers[:2], to) })
+			stored, err := r.client.Seal(r.ctx, r.TraderKey, r.Genesis.GetDueRound(time.Now())+500, []byte(payload))
+			require.NoError(t, err)
+			_, err = r.client.Submit(r.ctx, stored)
+			require.NoError(t, err)
+			keypers[3].Stop()
+			cluster.Links.Block(func(_, _ string) bool { return false })
+			if test.restartsGateway {
+				gateway.Stop()
+				gateway.Start()
+			}
+			wait.UntilEvery(t, devnettest.ScrapeInterval, func() error {
+				return devnettest.CheckMetricAtLeast(r.ctx, gateway.Node, "tuvalo_mesh_connected_peers", 4) // Three keypers and the registry.
+			})
+			require.NoError(t, test.requestReceipt(r, stored))
+
+			devnettest.StopNodes(append(restored, keypers[2])...)
+			r.wipeDisk(keypers[2].Node)
+			keypers[2].Start()
+			for _, member := range restored {
+				r.restoreDisk(member.Node, backup)
+				member.Start()
+			}
+			r.waitUntilCurrent(r.gateways)
+			marked := r.fetchAnswers(gateway.Node, r.client).IncompleteRounds
+			require.True(t, marked.Contains(stored.Round), "the marks are %v, expected round %d", marked, stored.Round)
+		})
+	}
 }

@@ -184,10 +184,12 @@ type QuorumRequest struct {
 	// The keyper stores it before it reads. Its signer must be the caller.
 	Entry *QuorumEntry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// The keyper answers once `entry` is synced. Without an entry, that applies to all that it holds.
-	AwaitsSync    bool         `protobuf:"varint,2,opt,name=awaits_sync,json=awaitsSync,proto3" json:"awaits_sync,omitempty"`
-	Query         *QuorumQuery `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitsSync bool         `protobuf:"varint,2,opt,name=awaits_sync,json=awaitsSync,proto3" json:"awaits_sync,omitempty"`
+	Query      *QuorumQuery `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	// Values in other registers of the group that each holder of `entry` must have too.
+	RequiredVersions []*QuorumVersion `protobuf:"bytes,4,rep,name=required_versions,json=requiredVersions,proto3" json:"required_versions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *QuorumRequest) Reset() {
@@ -237,6 +239,13 @@ func (x *QuorumRequest) GetAwaitsSync() bool {
 func (x *QuorumRequest) GetQuery() *QuorumQuery {
 	if x != nil {
 		return x.Query
+	}
+	return nil
+}
+
+func (x *QuorumRequest) GetRequiredVersions() []*QuorumVersion {
+	if x != nil {
+		return x.RequiredVersions
 	}
 	return nil
 }
@@ -318,9 +327,11 @@ type QuorumResponse struct {
 	// The keyper has copied the entries of every committee with a lower roster version.
 	HandoverVersion uint64 `protobuf:"varint,7,opt,name=handover_version,json=handoverVersion,proto3" json:"handover_version,omitempty"`
 	// It changes with each start of the keyper, and with each query that names a register and has no entry.
-	FetchToken    uint64 `protobuf:"fixed64,8,opt,name=fetch_token,json=fetchToken,proto3" json:"fetch_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FetchToken uint64 `protobuf:"fixed64,8,opt,name=fetch_token,json=fetchToken,proto3" json:"fetch_token,omitempty"`
+	// The keyper has stored the entry, but counts as its holder only once it has been sent the required values.
+	LacksRequiredVersion bool `protobuf:"varint,9,opt,name=lacks_required_version,json=lacksRequiredVersion,proto3" json:"lacks_required_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *QuorumResponse) Reset() {
@@ -409,6 +420,13 @@ func (x *QuorumResponse) GetFetchToken() uint64 {
 	return 0
 }
 
+func (x *QuorumResponse) GetLacksRequiredVersion() bool {
+	if x != nil {
+		return x.LacksRequiredVersion
+	}
+	return false
+}
+
 // The entries that a keyper syncs together with a release.
 type QuorumEntries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -471,16 +489,17 @@ const file_tuvalo_peer_v1_quorum_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
 	"\x06signer\x18\x06 \x01(\fR\x06signer\x12\x1c\n" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x12\x14\n" +
-	"\x05fence\x18\b \x03(\x04R\x05fence\"\x96\x01\n" +
+	"\x05fence\x18\b \x03(\x04R\x05fence\"\xe2\x01\n" +
 	"\rQuorumRequest\x121\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1b.tuvalo.peer.v1.QuorumEntryR\x05entry\x12\x1f\n" +
 	"\vawaits_sync\x18\x02 \x01(\bR\n" +
 	"awaitsSync\x121\n" +
-	"\x05query\x18\x03 \x01(\v2\x1b.tuvalo.peer.v1.QuorumQueryR\x05query\"}\n" +
+	"\x05query\x18\x03 \x01(\v2\x1b.tuvalo.peer.v1.QuorumQueryR\x05query\x12J\n" +
+	"\x11required_versions\x18\x04 \x03(\v2\x1d.tuvalo.peer.v1.QuorumVersionR\x10requiredVersions\"}\n" +
 	"\vQuorumQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12D\n" +
-	"\x0eknown_versions\x18\x03 \x03(\v2\x1d.tuvalo.peer.v1.QuorumVersionR\rknownVersions\"\xd8\x02\n" +
+	"\x0eknown_versions\x18\x03 \x03(\v2\x1d.tuvalo.peer.v1.QuorumVersionR\rknownVersions\"\x8e\x03\n" +
 	"\x0eQuorumResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.tuvalo.peer.v1.QuorumEntryR\aentries\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12+\n" +
@@ -490,7 +509,8 @@ const file_tuvalo_peer_v1_quorum_proto_rawDesc = "" +
 	"\ais_full\x18\x06 \x01(\bR\x06isFull\x12)\n" +
 	"\x10handover_version\x18\a \x01(\x04R\x0fhandoverVersion\x12\x1f\n" +
 	"\vfetch_token\x18\b \x01(\x06R\n" +
-	"fetchToken\")\n" +
+	"fetchToken\x124\n" +
+	"\x16lacks_required_version\x18\t \x01(\bR\x14lacksRequiredVersion\")\n" +
 	"\rQuorumEntries\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentriesB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
@@ -520,13 +540,14 @@ var file_tuvalo_peer_v1_quorum_proto_depIdxs = []int32{
 	0, // 1: tuvalo.peer.v1.QuorumEntry.merged_versions:type_name -> tuvalo.peer.v1.QuorumVersion
 	1, // 2: tuvalo.peer.v1.QuorumRequest.entry:type_name -> tuvalo.peer.v1.QuorumEntry
 	3, // 3: tuvalo.peer.v1.QuorumRequest.query:type_name -> tuvalo.peer.v1.QuorumQuery
-	0, // 4: tuvalo.peer.v1.QuorumQuery.known_versions:type_name -> tuvalo.peer.v1.QuorumVersion
-	1, // 5: tuvalo.peer.v1.QuorumResponse.entries:type_name -> tuvalo.peer.v1.QuorumEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0, // 4: tuvalo.peer.v1.QuorumRequest.required_versions:type_name -> tuvalo.peer.v1.QuorumVersion
+	0, // 5: tuvalo.peer.v1.QuorumQuery.known_versions:type_name -> tuvalo.peer.v1.QuorumVersion
+	1, // 6: tuvalo.peer.v1.QuorumResponse.entries:type_name -> tuvalo.peer.v1.QuorumEntry
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_quorum_proto_init() }
