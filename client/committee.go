@@ -63,13 +63,7 @@ func (c *Client) ApproveRoster(ctx context.Context, key ed25519.PrivateKey, rost
 	signature := network.Sign(key, network.ComputeApprovalDigest(c.GetChain().ID, roster))
 	approval := &tuvalov1.RosterApproval{Signer: signer[:], Signature: signature[:]}
 	proposal, err := callForChange(ctx, c, c.planRosterCall(), func(ctx context.Context, registry *endpoint) (RosterProposal, error) {
-		approved, err := registry.rosters.ApproveRoster(ctx, connect.NewRequest(&tuvalov1.ApproveRosterRequest{RosterHash: hash[:], Approval: approval}))
-		if err == nil {
-			return c.readProposal(ctx, registry, approved.Msg.GetProposal())
-		}
-		if connect.CodeOf(err) != connect.CodeNotFound {
-			return RosterProposal{}, err
-		}
+		// This also approves a known roster. A registry that reaches no keyper needs more than the hash to accept their new addresses.
 		proposed, err := registry.rosters.ProposeRoster(ctx, connect.NewRequest(&tuvalov1.ProposeRosterRequest{Roster: convert.EncodeRoster(*roster), Approval: approval}))
 		if err != nil {
 			return RosterProposal{}, err

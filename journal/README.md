@@ -246,6 +246,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [One failed accept ended a node](bugs/accept-errors.md)
 - [An address change after a restore could contradict a confirmed roster](bugs/address-change-after-a-restore.md)
 - [No `tuvalo admin` command reached a node with remote metrics](bugs/admin-commands-behind-tls.md)
+- [The CLI could not give a restarted registry the keypers' new addresses](bugs/address-change-from-the-cli.md)
 - [A round stayed unanchored after two of its signers were wiped](bugs/anchor-search-without-copies.md)
 - [Any local user could run `admin recover` and `admin declare-lost`](bugs/any-local-user-can-discard-data.md)
 - [A removed keyper's attestations could be lost at its retirement](bugs/attestations-of-removed-keypers.md)
