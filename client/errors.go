@@ -143,6 +143,9 @@ type UnknownOutcomeError struct {
 }
 
 func (e *UnknownOutcomeError) Error() string {
+	if e.Bid.Round == 0 { // A session has only the bid's client ID.
+		return fmt.Sprintf("outcome of the bid is unknown: %v", e.Cause)
+	}
 	return fmt.Sprintf("outcome of bid %s for round %d is unknown: %v", e.Bid.ID, e.Bid.Round, e.Cause)
 }
 func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }

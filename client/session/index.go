@@ -10,13 +10,15 @@ import (
 )
 
 // index finds a bid's record by its client ID. A record is recent until the journal has compacted it, and then
-// joins a queue from which the oldest are forgotten. It is safe for concurrent use.
+// joins a queue from which the oldest are evicted, except for their keys. It is safe for concurrent use.
 type index struct {
 	retainedCount int
 
 	mutex   sync.Mutex
 	entries map[shortHash]*entry
 	pending map[shortHash]*Pending
+	// usedKeys has at least the keys of all evicted entries.
+	usedKeys keySet
 	// recent and retained are oldest first. An entry is in both if its failure has followed its compaction.
 	recent, retained []*entry
 	compactedThrough network.Round
@@ -34,7 +36,7 @@ func newIndex(retainedCount int) *index {
 	// Numbers start at the time, so that they also ascend after the journal has been restored from a backup.
 	return &index{
 		retainedCount: retainedCount, lastNumber: uint64(max(time.Now().UnixMicro(), 0)),
-		entries: map[shortHash]*entry{}, pending: map[shortHash]*Pending{},
+		entries: map[shortHash]*entry{}, pending: map[shortHash]*Pending{}, usedKeys: keySet{},
 	}
 }
 
@@ -55,6 +57,9 @@ func (x *index) startCall(added record, request Bid, call *Pending) (known *reco
 	defer x.mutex.Unlock()
 	existing, round := x.entries[added.key], request.Round.number
 	switch {
+	case existing == nil && x.usedKeys.hasKey(keyPrefix(added.key[:])):
+		return nil, nil, fmt.Errorf("client ID %q was used before the latest %d bids: %w; list the stored bids to find it",
+			request.ClientID, x.retainedCount, ErrAnswerEvicted)
 	case existing == nil:
 		added.round = round
 		x.entries[added.key] = &entry{record: added}
@@ -131,7 +136,21 @@ func (x *index) retainEntry(added *entry) {
 	oldest := x.retained[0]
 	if x.retained[0], x.retained = nil, x.retained[1:]; x.entries[oldest.key] == oldest && oldest.keptThrough == 0 {
 		delete(x.entries, oldest.key)
+		x.usedKeys.addKey(keyPrefix(oldest.key[:]))
 	}
+}
+
+// addUsedKeys takes concatenated keyPrefix values.
+func (x *index) addUsedKeys(prefixes []byte) error {
+	if len(prefixes)%keyPrefixSize != 0 {
+		return fmt.Errorf("key prefixes have %d bytes, expected a multiple of %d", len(prefixes), keyPrefixSize)
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for prefix := range slices.Chunk(prefixes, keyPrefixSize) {
+		x.usedKeys.addKey(keyPrefix(prefix))
+	}
+	return nil
 }
 
 // dropUnjournaledBytes frees the bytes of a stored bid that no compaction will free.

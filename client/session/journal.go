@@ -18,11 +18,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// A journal has two frame logs, whose commits are encrypted:
+// A journal has three frame logs, whose commits are encrypted:
 //
 //	recent/    records, with the sealed bids. Its files are removed by round, after a compaction.
 //	retained/  the count (8) of all summaries so far; summaries, which are records without the sealed bids.
 //	           That count stands in for the frame's round, so the oldest files are removed by count.
+//	used/      the keyPrefix of every summary. Its files are never removed.
 
 const (
 	// compactionSize is the size of recent/ from which the bids of past rounds are summarized.
@@ -49,12 +50,12 @@ const (
 
 // journal makes records durable, with one fsync for all that arrive during the previous one. It is safe for concurrent use.
 type journal struct {
-	sessionID        uint64
-	genesis          *network.Genesis
-	trader           ed25519.PrivateKey
-	index            *index
-	directory        *datadir.Directory
-	recent, retained *framelog.Log
+	sessionID              uint64
+	genesis                *network.Genesis
+	trader                 ed25519.PrivateKey
+	index                  *index
+	directory              *datadir.Directory
+	recent, retained, used *framelog.Log
 	// These belong to the compactions. compactedSize is that of recent/ after the last one.
 	summaryCount  uint64
 	compactedSize int
@@ -119,6 +120,9 @@ func openJournal(fileSystem vfs.FS, path string, chain *network.Chain, trader ed
 }
 
 func (j *journal) load() (err error) {
+	if j.used, err = j.openLog("used", j.index.addUsedKeys); err != nil {
+		return err
+	}
 	j.retained, err = j.openLog("retained", func(data []byte) error {
 		if len(data) < 8 {
 			return fmt.Errorf("commit has %d bytes, expected at least 8", len(data))
@@ -219,10 +223,13 @@ func (j *journal) compact(through network.Round) error {
 	for summaries := range slices.Chunk(j.index.summarizeRecords(through), maxCommitSize/recordHeaderSize) {
 		j.summaryCount += uint64(len(summaries))
 		data := binary.BigEndian.AppendUint64(nil, j.summaryCount)
+		var prefixes []byte
 		for _, summary := range summaries {
-			data = summary.appendTo(data)
+			data, prefixes = summary.appendTo(data), append(prefixes, summary.key[:keyPrefixSize]...)
 		}
-		_ = j.directory.RecordFailure(j.retained.Commit(0, network.Round(j.summaryCount), encryptCommit(j.trader, data))) // It is read below.
+		// used/ is first, because a restart does not summarize a record again that retained/ has. The failures are read below.
+		_ = j.directory.RecordFailure(j.used.Commit(0, 0, encryptCommit(j.trader, prefixes)))
+		_ = j.directory.RecordFailure(j.retained.Commit(0, network.Round(j.summaryCount), encryptCommit(j.trader, data)))
 	}
 	// After a failure, also that of an earlier compaction, recent/ may have the only copy of a record.
 	if err := j.getFailure(); err != nil {

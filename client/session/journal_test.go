@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -24,6 +25,11 @@ func (s *Session) SaveUnsentBid(t *testing.T, clientID string, round network.Rou
 		number: s.index.takeNumber(), round: round, key: computeKey(clientID), payloadHash: computeShortHash(nil), bidID: sealed.ID, sealed: sealed.Bytes(),
 	})())
 	return sealed.ID
+}
+
+// CompactJournal compacts the journal as if the rounds up to through were past.
+func (s *Session) CompactJournal(t *testing.T, through network.Round) {
+	require.NoError(t, s.journal.compact(through))
 }
 
 func openTestJournal(n *networktest.Network, fileSystem vfs.FS, retainedCount int) (*journal, error) {
@@ -107,6 +113,10 @@ func TestJournalKeepsTheLatestAndTheOpenBidsWithinItsBound(t *testing.T) {
 	require.Equal(t, distant, j.index.entries[distant.key].record)
 	require.NotNil(t, j.index.entries[newTestRecord(number-retainedCount+1, 0).key])
 	require.Nil(t, j.index.entries[newTestRecord(2, 0).key])
+	for usedNumber := 1; usedNumber <= number+bidsPerRound; usedNumber++ {
+		known, _, err := j.index.startCall(newTestRecord(usedNumber, 0), Bid{ClientID: strconv.Itoa(usedNumber)}, nil)
+		require.Equal(t, usedNumber <= number, known != nil || errors.Is(err, ErrAnswerEvicted), "client ID %d", usedNumber)
+	}
 }
 
 func TestDamagedJournalIsRefusedEveryTimeAndAFailedOneCommitsNothing(t *testing.T) {

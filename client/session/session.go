@@ -5,7 +5,7 @@
 // finds the client ID in the journal, and looks that bid up instead of making another.
 //
 // Invariants:
-//   - One client ID makes at most one sealed bid, while the session remembers it (see Options.RetainedBids).
+//   - One client ID makes at most one sealed bid, however old it is.
 //   - A failure is durable before it is returned, and its bid is never sent again.
 //   - A bid from an earlier call is sent only if a lookup has shown that its round is open and lacks it.
 //   - The stored bids of one round are in the order of the first Submit calls for them.
@@ -45,6 +45,9 @@ var (
 	ErrClientIDConflict = errors.New("client ID conflict")
 	// ErrJournalFailed is the cause of an unknown outcome after a failed write. The session sends no further bid until it is opened again.
 	ErrJournalFailed = errors.New("journal failed")
+	// ErrAnswerEvicted is the cause of an unknown outcome for a used client ID beyond Options.RetainedBids. No new bid is made,
+	// and a repeated call gets the same error. client.Client.ListBids returns the stored bids.
+	ErrAnswerEvicted = errors.New("its answer is no longer retained")
 	// ErrClosed is the cause with which Close ends the pending bids.
 	ErrClosed = errors.New("session closed")
 )
@@ -54,8 +57,8 @@ type Options struct {
 	// JournalDirectory is created if it is absent, locked, and bound to the client's market and the trader.
 	// Without one, the session forgets its client IDs and its order when it ends.
 	JournalDirectory string
-	// RetainedBids is how many of the latest bids are remembered at least. A journal also keeps all bids of open rounds.
-	// A forgotten client ID makes a new bid. 0 selects DefaultRetainedBids.
+	// RetainedBids is how many of the latest bids can be repeated for their answers. A journal also keeps all bids of open rounds.
+	// An older client ID gets ErrAnswerEvicted, and takes about 10 bytes of disk and of memory. 0 selects DefaultRetainedBids.
 	RetainedBids int
 }
 
@@ -86,7 +89,7 @@ func (p *Pending) Done() <-chan struct{} { return p.done }
 
 // Wait returns the answer, at the latest just after the context of Submit has ended. An error is ErrInvalidBid,
 // ErrClientIDConflict or one of client.Client.Submit. A *client.RefusalError and client.ErrNotSent are final for the client ID.
-// After a *client.UnknownOutcomeError, whose Bid may have no bytes, submit the same Bid again.
+// After a *client.UnknownOutcomeError, whose Bid may have no bytes, submit the same Bid again, unless its cause is ErrAnswerEvicted.
 func (p *Pending) Wait() (Result, error) {
 	<-p.done
 	return p.result, p.err
@@ -191,6 +194,9 @@ func (s *Session) Submit(ctx context.Context, request Bid) *Pending {
 	added := record{key: computeKey(request.ClientID), payloadHash: computeShortHash(request.Payload), isNextRound: request.Round.isNext}
 	var submit func() (Result, error)
 	known, joined, err := s.index.startCall(added, request, pending)
+	if errors.Is(err, ErrAnswerEvicted) {
+		err = s.newUnknownOutcome(record{}, err)
+	}
 	switch {
 	case err != nil || joined != nil:
 		<-s.pendingSlots

@@ -92,6 +92,7 @@ func TestSession(t *testing.T) {
 	}{
 		{"RepeatsItsAnswersAfterARestart", 1000, testRepeatedAnswers},
 		{"SendsAJournaledBidOnlyInOrderAndBeforeItsCutoff", 1000, testUnsentBids},
+		{"MakesNoSecondBidForAnEvictedClientID", 1000, testEvictedClientIDs},
 		{"KeepsTheOrderAroundRefusals", 50, testRefusals},
 		{"FollowsClosedRounds", 1000, testFollow},
 		{"StoresEachLineOnceAndInOrderThroughKills", 100_000, testKills},
@@ -276,4 +277,30 @@ func testKills(t *testing.T, r *trader) {
 		}
 	}
 	require.Equal(t, answeredIDs, r.listBidIDs())
+}
+
+func testEvictedClientIDs(t *testing.T, r *trader) {
+	var storedIDs []bid.ID
+	for _, journalDirectory := range []string{"", r.journalDirectory} {
+		options := session.Options{JournalDirectory: journalDirectory, RetainedBids: 1}
+		bids, err := session.Open(r.Client, r.key, options)
+		require.NoError(t, err)
+		submitBid := func(clientID string) (session.Result, error) {
+			return bids.Submit(r.ctx, session.Bid{ClientID: clientID, Round: session.SelectRound(r.distantRound)}).Wait()
+		}
+		for _, clientID := range []string{"evicted", "retained"} {
+			result, err := submitBid(clientID)
+			require.NoError(t, err)
+			storedIDs = append(storedIDs, result.Receipt.BidID)
+		}
+		if journalDirectory != "" {
+			bids.CompactJournal(t, r.distantRound)
+		}
+		_, err = submitBid("evicted")
+		require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+		require.ErrorIs(t, err, session.ErrAnswerEvicted)
+		_, err = submitBid("retained")
+		require.NoError(t, errors.Join(err, bids.Close()))
+	}
+	require.Equal(t, storedIDs, r.listBidIDs())
 }

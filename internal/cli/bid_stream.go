@@ -52,7 +52,7 @@ func newBidStreamCommand() *cobra.Command {
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "give up on each bid after this time")
 	var options bidsession.Options
 	command.Flags().StringVar(&options.JournalDirectory, "journal", "", "sync each bid to `DIR` before sending it, so that client IDs and the order survive a crash")
-	command.Flags().IntVar(&options.RetainedBids, "retained-bids", bidsession.DefaultRetainedBids, "remember the client IDs of the latest `N` bids; an older one makes a new bid")
+	command.Flags().IntVar(&options.RetainedBids, "retained-bids", bidsession.DefaultRetainedBids, "keep the answers for the latest `N` client IDs; an older one is \"unknown\" and makes no bid")
 	return attachSession(command, sessionFlags{key: traderKey, timeout: noTimeout, sendsBids: true}, func(s *session, _ []string) error {
 		if command.Flags().Changed("journal") && options.JournalDirectory == "" {
 			return errors.New("--journal is empty, expected a directory")
