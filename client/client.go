@@ -67,7 +67,7 @@ type Options struct {
 	//
 	// Deprecated: The gateways always help to open a round, and the client verifies their results.
 	TrustGatewayKeys bool
-	// Logger gets a warning if a round is overdue, if an opener fails, if a worker lies, or if a bid is stored
+	// Logger gets a warning if a round or a list is overdue, if an opener fails, if a worker lies, or if a bid is stored
 	// in a round that is marked as incomplete. The default is slog.Default.
 	Logger *slog.Logger
 }

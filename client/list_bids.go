@@ -1,15 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -17,6 +20,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// A list without a PageTimeout warns of a page that is overdue by pageWarningDelay, which outlasts an election.
+const (
+	pageWarningDelay    = 3 * time.Second
+	pageWarningInterval = time.Minute
 )
 
 // ListGapError reports rounds whose bids a list may lack. The list goes on after it.
@@ -37,6 +46,7 @@ type ListOptions struct {
 	// Follow yields each round's bids once that round has closed, without an end. Otherwise the list includes the open rounds.
 	Follow bool
 	// PageTimeout, if positive, ends the list when no gateway has returned its next page for that long.
+	// Otherwise the list waits, and reports the cause to Options.Logger once a minute.
 	PageTimeout time.Duration
 }
 
@@ -93,21 +103,33 @@ func (c *Client) fetchBidPage(ctx context.Context, trader ed25519.PrivateKey, st
 	if options.Follow {
 		plan.dueAt = c.genesis.GetTriggerTime(start.round)
 	}
-	page, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (bidPage, error) {
+	startedAt, warnings := time.Now(), rate.Sometimes{Interval: pageWarningInterval}
+	page, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (page bidPage, _ error) {
 		response, err := gateway.bids.ListBids(ctx, connect.NewRequest(request))
-		if err != nil {
-			return bidPage{}, err
+		if err == nil {
+			page, err = c.verifyBidPage(ctx, gateway, request, response.Msg)
 		}
-		return c.verifyBidPage(ctx, gateway, request, response.Msg)
+		isOverdue := min(time.Since(startedAt), time.Since(plan.dueAt)) > pageWarningDelay
+		if err != nil && isOverdue && options.PageTimeout <= 0 && !errors.Is(ctx.Err(), context.Canceled) {
+			warnings.Do(func() {
+				cmp.Or(c.options.Logger, slog.Default()).Warn("still waiting for the list of bids",
+					"round", start.round, "gateway", gateway.member.Name, "error", explainMissingProcedure(err))
+			})
+		}
+		return page, err
 	})
-	// A gateway of wire level 4 answers an unknown procedure as a proxy would.
-	if failure, isUnmarked := errors.AsType[*proxyerror.Error](err); isUnmarked && failure.Status == http.StatusNotFound {
-		err = fmt.Errorf("the gateways may need an upgrade for this call: %w", err)
-	}
 	if err != nil {
-		return bidPage{}, fmt.Errorf("list the bids from round %d: %w", start.round, err)
+		return bidPage{}, fmt.Errorf("list the bids from round %d: %w", start.round, explainMissingProcedure(err))
 	}
 	return page, nil
+}
+
+// explainMissingProcedure adds a possible cause to err, because a gateway of wire level 4 answers an unknown procedure as a proxy would.
+func explainMissingProcedure(err error) error {
+	if failure, isUnmarked := errors.AsType[*proxyerror.Error](err); isUnmarked && failure.Status == http.StatusNotFound {
+		return fmt.Errorf("the gateways may need an upgrade for this call: %w", err)
+	}
+	return err
 }
 
 func (c *Client) verifyBidPage(ctx context.Context, gateway *endpoint, request *tuvalov1.ListBidsRequest, response *tuvalov1.ListBidsResponse) (bidPage, error) {

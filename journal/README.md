@@ -392,6 +392,8 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Liars stretched a ten-minute backlog beyond 3 s](bugs/selective-liars.md)
 - [A round got a late opening time from the clock query of the round before](bugs/serial-clock-queries.md)
 - [A session's bids were out of order after a recovery](bugs/session-order-after-a-recovery.md)
+- [An old client ID made a second bid](bugs/old-client-id-made-a-second-bid.md)
+- [A list of bids ended early, or waited silently](bugs/bid-list-ended-or-waited-silently.md)
 - [A slow or partly dead DNS kept restarted nodes out](bugs/slow-dns-keeps-nodes-out.md)
 - [Stale nodes made a client deny a market or a scheduled round](bugs/stale-nodes-denied-markets-and-rounds.md)
 - [`+N` and `latest` selected a closed or old round](bugs/stale-relative-rounds.md)

@@ -14,4 +14,6 @@ The first page of a round also verifies that round's whole file. Followers all r
 Anyone can make up an identity, so all that are not enrolled share one of the 256 queues that take turns.
 
 With the devnet on the same four cores, `bid list` printed 900 receipts in 0.05 s, 40,000 in 1.0 s and 100,000 in 2.2 s. Those were all bids of their market.
-The time grows with the market's bids and not only the trader's. Neither that case nor the effect on an opening has been measured.
+The time grows with the market's bids and not only the trader's. That case has not been measured.
+
+With three gateways on four cores, rounds of 5,100 bids opened in 18 to 35 ms without followers, and in 23 to 32 ms with 100 of them. Those were two alternating runs of five rounds each.

@@ -9,11 +9,11 @@ After `bid stream` was killed, 40 of 1,000 bids were stored under IDs that only 
 | Save receipts? | No, a repetition looks the bid up | They would double the records. The cost is 5,000 repeated bids/s, against 24,000 for mostly refusals, and no answer after the bids' retention |
 | Save failures? | Yes, synced before the answer | A trader that was told "not stored" may have sent a replacement, and a replay must not then store the first |
 | Store sealed bids as they are? | No, each commit is encrypted under the trader's key | The round key opens them, and a payload's hash can be searched |
-| Bound it by age? | No, by the count of IDs | A day at 10,000 bids/s is 59 GB of summaries |
+| Bound it by age? | No, by the count of IDs. Older ones [stay used](bugs/old-client-id-made-a-second-bid.md) | A day at 10,000 bids/s is 59 GB of summaries |
 | Skip damage, as a node does? | No, refuse to open | A node gets its data back from peers. A forgotten ID makes a second bid |
 | Append each bid when it is sealed? | No, in the order of the calls | Bids are sealed in parallel. If a crash lost bid 4 and kept bid 5, the replay would number 4 after 5 |
 
-Both logs are `framelog`, which has one fsync per commit and removes whole files. `appendlog` rewrites all records at each rotation.
+The logs are `framelog`, which has one fsync per commit and removes whole files. `appendlog` rewrites all records at each rotation.
 A record with the smallest bid has 531 bytes, and its summary 68.
 
 ## Measurements
@@ -38,3 +38,15 @@ So two of six runs missed the goal of 2 ms. With a devnet on the same four cores
 A journal of a million IDs has 68 MB, opens in 0.8 s, and keeps 178 MB on the heap.
 
 Tests: `session.TestCommittedRecordsSurvivePowerLossAndCompaction` and `session.TestSession`.
+
+## A trial with faults
+
+A model that wrote none of this ran two streams of 50 s against five gateway processes, with rounds of 200 ms. It killed the stream at random times and repeated the unanswered lines.
+Every few seconds it killed or paused the leader, usually with another gateway. Then it repeated all lines twice, and compared every answer with the opened rounds.
+
+| Trader's rate | Kills | Lines | Receipts | `too_late` | `rate_limited` | `overtaken` |
+|---|---|---|---|---|---|---|
+| 100,000 | 37 | 24,105 | 22,442 | 1,663 | 0 | 0 |
+| 200 | 28 | 23,015 | 15,283 | 1,561 | 6,128 | 43 |
+
+No bid was doubled, lost, falsely refused or out of order, and no final answer changed. The list and eight followers equalled the opened rounds.

@@ -72,7 +72,7 @@ type sessionFlags struct {
 	spansMarkets bool
 	// concernsEarlierBid makes a failure to reach the market an unknown outcome, because that bid may be stored.
 	concernsEarlierBid bool
-	// outlastsOutages makes the lookup of a named market wait for the network without a timeout.
+	// outlastsOutages makes the lookup of a named market wait for the network without a timeout, as --follow does.
 	outlastsOutages bool
 	// beforeConnect, if set, runs before the session has its client.
 	beforeConnect func(*session) error
@@ -197,8 +197,10 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 				return err
 			}
 		}
-		if err := s.connectClient(options, flags.outlastsOutages); err != nil {
-			if flags.outlastsOutages {
+		follows, _ := command.Flags().GetBool("follow") // It is false for a command without that flag.
+		outlastsOutages := flags.outlastsOutages || follows
+		if err := s.connectClient(options, outlastsOutages); err != nil {
+			if outlastsOutages {
 				return ignoreInterrupt(command, err)
 			}
 			if flags.concernsEarlierBid && !errors.Is(err, network.ErrUnknownMarket) {

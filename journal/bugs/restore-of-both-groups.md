@@ -97,7 +97,8 @@ The idea was that a keyper says after an unclean stop that its record may be a s
 | B | The disks of the gateways and the registry are snapshotted | A bid is acknowledged, and every node loses power before any keyper's next fsync. The snapshots are restored, and all start again |
 
 A snapshot can hold exactly what a power loss leaves, and the keypers' disks have not changed since T. So every disk is equal in A and B, with any flag or lease that was synced beforehand, and so are the clocks at the start.
-B must mark the bid's round, which can be any reserved one. A then marks them too, but promise 4 lets no power loss mark a round. This argument has had no second reader yet.
+B must mark the bid's round, which can be any reserved one. A then marks them too, but promise 4 lets no power loss mark a round.
+A second reader, a model that wrote none of this, agrees. The argument excludes only fixes in which a receipt waits for no sync outside the restored disks.
 
 A fix therefore needs a difference between the runs:
 

@@ -7,6 +7,7 @@ package bidlist
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -90,7 +91,16 @@ func (l *Lister) ReadPage(ctx context.Context, trader network.Identity, start Cu
 	defer func(startedAt time.Time) {
 		time.AfterFunc(min(time.Since(startedAt), maxPause), func() { l.reading.Release(1) })
 	}(time.Now())
+	for {
+		// A round can expire while the page is read. The next attempt names it instead.
+		if page, err := l.scanPage(trader, start, includesOpen); !errors.Is(err, bidlog.ErrExpired) || ctx.Err() != nil {
+			return page, err
+		}
+	}
+}
 
+// scanPage requires reading.
+func (l *Lister) scanPage(trader network.Identity, start Cursor, includesOpen bool) (Page, error) {
 	// The open rounds are read before the progress, so a round that closes in between is in both.
 	loadCount := l.log.GetLoadCount()
 	open, err := l.log.ListRoundsAtRisk()

@@ -59,22 +59,47 @@ func TestPagesHaveEachOwnBidOnceAndInOrder(t *testing.T) {
 	require.Empty(t, receipts, "an identity with the same prefix")
 }
 
-func TestPageNamesExpiredAndIncompleteRounds(t *testing.T) {
-	cluster := bidlogtest.NewCluster(t)
-	log, trees := cluster.Leader.Log, bidtree.NewCache(cluster.Leader.Log)
-	storeBids(cluster, "own", 2, 1, 0)
-	expected := storeBids(cluster, "own", 29, 1, 0)
-	cluster.CloseRounds(2, 2)
-	cluster.CloseRounds(30, 30)
+func expireRounds(t *testing.T, cluster *bidlogtest.Cluster) {
+	trees := bidtree.NewCache(cluster.Leader.Log)
 	for hasMore := true; hasMore; {
 		_, err := trees.SettleNext(t.Context())
 		require.NoError(t, err)
 		hasMore, err = trees.ExpireNext(t.Context(), 10, math.MaxUint64)
 		require.NoError(t, err)
 	}
+}
+
+func TestPageNamesExpiredAndIncompleteRounds(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	log := cluster.Leader.Log
+	storeBids(cluster, "own", 2, 1, 0)
+	expected := storeBids(cluster, "own", 29, 1, 0)
+	cluster.CloseRounds(2, 2)
+	cluster.CloseRounds(30, 30)
+	expireRounds(t, cluster)
 	require.NoError(t, log.MarkRounds(t.Context(), roundset.New(29, 40)))
 	page, err := New(log).ReadPage(t.Context(), expected[0].Trader, Cursor{Round: 1}, true)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, page.ExpiredThrough, network.Round(2))
 	require.Equal(t, Page{expected, Cursor{Round: 41}, true, page.ExpiredThrough, roundset.New(29, 40)}, page)
+}
+
+func TestRoundsThatExpireDuringAPageAreNamed(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	storeBids(cluster, "own", 2, 1, 0)
+	expected := storeBids(cluster, "own", 29, 1, 0)
+	cluster.CloseRounds(2, 2)
+	cluster.CloseRounds(30, 30)
+	replica, viewCount := cluster.AddReplica(), 0
+	replica.AfterView = func() {
+		// The first view lists the open rounds, and the second reads round 1.
+		if viewCount++; viewCount == 2 {
+			expireRounds(t, cluster)
+			require.NoError(t, replica.WaitCurrent(t.Context()))
+		}
+	}
+	page, err := New(replica.Log).ReadPage(t.Context(), expected[0].Trader, Cursor{Round: 1}, true)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, page.ExpiredThrough, network.Round(2))
+	require.Equal(t, expected, page.Receipts)
 }

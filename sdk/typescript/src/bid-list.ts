@@ -2,13 +2,16 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Scope } from "./deadline.js";
 import type { TraderKey } from "./ed25519.js";
-import { VerificationError } from "./errors.js";
+import { getMessage, hasCause, HttpStatusError, TimeoutError, VerificationError } from "./errors.js";
 import type { ListBidsResponse } from "./generated/tuvalo/v1/gateway_pb.js";
-import type { NodePool } from "./nodes.js";
+import type { Endpoint, NodePool } from "./nodes.js";
 import { decodeReceipt, type Receipt, verifyReceipt } from "./statements.js";
 
 /** A page may wait for its turn at a gateway, and a hedge would take another gateway's. */
 const EXTRA_HEDGE_DELAY_MS = 1000;
+/** A follower warns of a page that is this overdue, which outlasts an election. */
+const WARNING_DELAY_MS = 3000;
+const WARNING_INTERVAL_MS = 60_000;
 
 /** Rounds whose bids a list may lack. The bids that are left of an incomplete round are listed. */
 export interface ListGap {
@@ -36,12 +39,19 @@ function listGaps(start: ListCursor, { expiredRound, incompleteRounds }: ListBid
   return expiredRound < start.round ? gaps : [{ firstRound: start.round, lastRound: Number(expiredRound), reason: "expired" }, ...gaps];
 }
 
+function warnOfOverduePage(round: number, gateway: Endpoint, error: unknown): void {
+  // A gateway of wire level 4 answers an unknown procedure as a proxy would.
+  const isNotFound = hasCause(error, (cause) => cause instanceof HttpStatusError && cause.status === 404);
+  const advice = isNotFound ? "; the gateways may need an upgrade for this call" : "";
+  console.warn(`tuvalo: still waiting for the list of bids from round ${round}: ${gateway.name}: ${getMessage(error)}${advice}`);
+}
+
 export async function fetchBidPage(nodes: NodePool, scope: Scope, trader: TraderKey, start: ListCursor, waitForClose: boolean): Promise<BidPage> {
   const [{ chain }, identity] = [nodes, hexToBytes(trader.identity)];
   const signature = await trader.sign(chain.startMarketDigest("tuvalo/bid-list/v1").addFixed(identity).addUint64(start.round).addUint64(start.index).sum());
   const request = { trader: identity, firstRound: BigInt(start.round), firstIndex: start.index, signature, waitForClose };
   const dueAtMs = waitForClose ? chain.genesis.getTriggerTimeMs(start.round) : undefined;
-  return nodes.call(scope, { roles: ["gateways"], dueAtMs, extraHedgeDelayMs: EXTRA_HEDGE_DELAY_MS }, async (gateway, signal) => {
+  const requestPage = async (gateway: Endpoint, signal: AbortSignal): Promise<BidPage> => {
     const answer = await gateway.bids.listBids(request, { signal });
     const [next, isLast] = [{ round: Number(answer.nextRound), index: answer.nextIndex }, answer.isLastPage && !waitForClose];
     if (!isLast && (next.round < start.round || (next.round === start.round && next.index <= start.index))) {
@@ -54,5 +64,18 @@ export async function fetchBidPage(nodes: NodePool, scope: Scope, trader: Trader
     await nodes.verifyAnswer(gateway, signal, () => Promise.all(receipts.map((receipt) => verifyReceipt(chain, receipt))));
     await Promise.all([...new Set(receipts.map((receipt) => receipt.gateway))].map((signer) => nodes.requireCurrentGateway(gateway, signal, signer)));
     return { entries: [...listGaps(start, answer).map((gap) => ({ gap })), ...receipts.map((receipt) => ({ receipt }))], next: isLast ? undefined : next };
+  };
+  let nextWarningAtMs = waitForClose ? Math.max(Date.now(), dueAtMs ?? 0) + WARNING_DELAY_MS : Infinity;
+  return nodes.call(scope, { roles: ["gateways"], dueAtMs, extraHedgeDelayMs: EXTRA_HEDGE_DELAY_MS }, async (gateway, signal) => {
+    try {
+      return await requestPage(gateway, signal);
+    } catch (error) {
+      const isCancelled = signal.aborted && !(signal.reason instanceof TimeoutError);
+      if (!isCancelled && Date.now() >= nextWarningAtMs) {
+        nextWarningAtMs = Date.now() + WARNING_INTERVAL_MS;
+        warnOfOverduePage(start.round, gateway, error);
+      }
+      throw error;
+    }
   });
 }

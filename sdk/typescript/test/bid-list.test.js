@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, parseReceipt, TraderKey } from "../dist/index.js";
 import { startDevnet } from "./support/devnet.js";
+import { readVectors } from "./support/vectors.js";
 
 const options = { timeoutMs: 60_000 };
 
@@ -22,4 +23,12 @@ test("listBids has the bids of a stream in their order, and with follow once the
   assert.deepEqual(await listHashes(false), expected);
   assert.deepEqual(await listHashes(true), expected.slice(0, 2));
   assert.ok((await client.lookupBid(trader, "00".repeat(16), options)).closedRound >= round);
+});
+
+test("a follower warns while no gateway returns its page", async (context) => {
+  const controller = new AbortController();
+  context.mock.method(console, "warn", (message) => controller.abort(new Error(message)));
+  const client = new Client(readVectors("genesis"), { fetch: async () => new Response("404 page not found", { status: 404 }) });
+  const trader = await TraderKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
+  await assert.rejects(client.listBids(trader, 1, { ...options, follow: true, signal: controller.signal }).next(), /still waiting.*may need an upgrade/);
 });
