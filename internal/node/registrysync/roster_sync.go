@@ -1,0 +1,89 @@
+package registrysync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// SyncRoster returns once this gateway has every roster that a registry majority held at the call.
+// A registry that is not current may have lost a roster in a restore, and cannot become current without the keypers.
+// So unless a current majority answers, the gateway also needs the rosters of a majority of its market's gateways.
+func (f *Follower) SyncRoster(ctx context.Context) error {
+	batch, err := f.probes.run(ctx)
+	if err != nil || batch.result.AssignmentCount != trigger.UnknownAssignmentCount {
+		return err
+	}
+	// The batch has only the fastest majority's answers, so a current majority may still exist. Either success cancels the other call.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	probeResult := make(chan error, 1)
+	go func() {
+		_, err := f.probes.probeCurrentMajority(ctx)
+		if err == nil {
+			cancel()
+		}
+		probeResult <- err
+	}()
+	err = f.fetchGatewayRosters(ctx)
+	cancel()
+	if <-probeResult == nil || err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w, and %w", err, ErrRegistryNotCurrent)
+}
+
+// fetchGatewayRosters imports the rosters of a majority of the latest roster's gateways, of which this node may be one.
+func (f *Follower) fetchGatewayRosters(ctx context.Context) error {
+	for {
+		chain := f.GetChain()
+		gateways := convert.Map(chain.GetGateways(), func(member network.Member) network.Identity { return member.Identity })
+		answerCount, majority := 0, len(gateways)/2+1
+		for result := range transport.CallAll(ctx, gateways, f.fetchRosters) {
+			if result.Err == nil {
+				if answerCount++; answerCount == majority {
+					break
+				}
+			}
+		}
+		if answerCount < majority {
+			return fmt.Errorf("%d gateways supplied their rosters, expected at least %d", answerCount, majority)
+		}
+		// An imported roster may list other gateways.
+		if f.GetChain() == chain {
+			return nil
+		}
+	}
+}
+
+// fetchRosters returns once this node has the newest roster of peer, and fails only when ctx ends.
+func (f *Follower) fetchRosters(ctx context.Context, peer network.Identity) (struct{}, error) {
+	if peer == f.config.Self {
+		return struct{}{}, nil
+	}
+	for {
+		// The request selects no entry and has no hashes, so that a peer with a lost extension of the schedule answers too.
+		request := &peerpb.ScheduleRequest{
+			Head:     &peerpb.ScheduleHead{RosterVersion: f.GetChain().GetLatestRoster().Version},
+			Selector: &peerpb.ScheduleRequest_FirstIndex{FirstIndex: math.MaxUint64},
+		}
+		update, err := transport.NewCall[peerpb.ScheduleUpdate](f.config.Mesh, transport.KindScheduleFetch, request)(ctx, peer)
+		if err == nil {
+			_, err = f.importResponse(peer, &peerpb.ScheduleUpdate{RosterChanges: update.GetRosterChanges()})
+			if update.GetHead().GetRosterVersion() <= f.GetChain().GetLatestRoster().Version {
+				return struct{}{}, nil
+			}
+		}
+		if !wakeup.Sleep(ctx, retryDelay) {
+			return struct{}{}, errors.Join(err, ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package recoverytest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// lostRotation is a network whose keyper is down, and whose registry is restored to before a rotation of the root key.
+type lostRotation struct {
+	*devnettest.InProcessCluster
+	ctx context.Context
+	// gateway has missed the rotation. It has opened round, which has one bid.
+	gateway                *devnettest.InProcessNode
+	round                  network.Round
+	formerToken, nextToken string
+}
+
+// startWithLostRotation makes staleCount of three gateways miss the rotation. The others stay cut off after the restore.
+func startWithLostRotation(t *testing.T, staleCount int) *lostRotation {
+	ctx := devnettest.NewContext(t)
+	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 3, EpochDuration: time.Hour})
+	cluster.StartNodes()
+	registry, gateways := cluster.GetNodes(network.RoleRegistry)[0], cluster.GetNodes(network.RoleGateway)
+	isolateNodes := func(nodes []*devnettest.InProcessNode) {
+		cluster.Links.Block(func(from, _ string) bool {
+			return slices.ContainsFunc(nodes, func(node *devnettest.InProcessNode) bool { return node.PeerAddress == from })
+		})
+	}
+	connection, exchange := devnettest.Connect(t, cluster.Cluster)
+	issueToken := func(key ed25519.PrivateKey) string {
+		holder, err := connection.NewExchange(key)
+		require.NoError(t, err)
+		token, err := holder.IssueToken(time.Hour)
+		require.NoError(t, err)
+		return token
+	}
+	require.NoError(t, exchange.EnrollTraders(ctx, client.Trader{Identity: getIdentity(cluster.TraderKey)}))
+	receipt, err := devnettest.SubmitBid(ctx, connection, cluster.TraderKey, []byte(payload))
+	require.NoError(t, err)
+	l := &lostRotation{InProcessCluster: cluster, ctx: ctx, gateway: gateways[0], round: receipt.Round, formerToken: issueToken(cluster.ExchangeKey)}
+	l.waitForBid(t, l.formerToken)
+
+	backup := filepath.Join(t.TempDir(), "registry")
+	registry.Stop()
+	require.NoError(t, copyDisk(backup, registry.Config.DataDirectory))
+	isolateNodes(gateways[:staleCount])
+	registry.Start()
+	_, next, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	proposal, err := connection.RotateRootKey(ctx, cluster.ExchangeKey, getIdentity(next))
+	require.NoError(t, err)
+	require.True(t, proposal.Committed)
+	l.nextToken = issueToken(next)
+	for _, gateway := range gateways[staleCount:] {
+		wait.Until(t, wait.NewCheck("the new roster at "+gateway.Name, func() bool { return gateway.Server.Runtime.GetStatus().GetRosterVersion() == 1 }))
+	}
+
+	devnettest.StopNodes(cluster.GetNodes(network.RoleRegistry, network.RoleKeyper)...)
+	require.NoError(t, os.RemoveAll(registry.Config.DataDirectory))
+	require.NoError(t, copyDisk(registry.Config.DataDirectory, backup))
+	// No link between the two sides may be open while the partition changes.
+	isolateNodes(gateways)
+	isolateNodes(gateways[staleCount:])
+	registry.Start()
+	return l
+}
+
+func (l *lostRotation) openRound(token string) (bids []*tuvalov1.OpenedBid, err error) {
+	request := connect.NewRequest(&tuvalov1.OpenRoundRequest{Round: uint64(l.round)})
+	request.Header().Set("Authorization", "Bearer "+token)
+	stream, err := tuvalov1connect.NewExchangeServiceClient(http.DefaultClient, l.gateway.URL).OpenRound(l.ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		bids = append(bids, stream.Msg().GetBids()...)
+	}
+	return bids, stream.Err()
+}
+
+func (l *lostRotation) waitForBid(t *testing.T, token string) {
+	var bids []*tuvalov1.OpenedBid
+	wait.Until(t, func() (err error) {
+		bids, err = l.openRound(token)
+		return err
+	})
+	require.Len(t, bids, 1)
+}
+
+func TestRestoredRegistryDoesNotReviveTheFormerRootKeyAtAStaleGateway(t *testing.T) {
+	t.Parallel()
+	l := startWithLostRotation(t, 1)
+	bids, err := l.openRound(l.formerToken)
+	require.Empty(t, bids)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+
+	// The keyper stays down, so the registry does not become current.
+	l.Links.Block(func(_, _ string) bool { return false })
+	l.waitForBid(t, l.nextToken)
+	_, err = l.openRound(l.formerToken)
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), err)
+}
+
+func TestRestoredRegistryDoesNotReviveTheFormerRootKeyAtAStaleGatewayMajority(t *testing.T) {
+	t.Parallel()
+	l := startWithLostRotation(t, 2)
+	var bids []*tuvalov1.OpenedBid
+	// A correct gateway stays unavailable, so the timeout is no failure.
+	_ = wait.Poll(time.Minute, func() (err error) {
+		bids, err = l.openRound(l.formerToken)
+		return err
+	})
+	knownbug.ExpectFailure(t, "the former root key reads bids while no reachable node knows of its rotation", func(t require.TestingT) {
+		require.Empty(t, bids)
+	})
+}
