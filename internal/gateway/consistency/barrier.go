@@ -46,12 +46,9 @@ type Barrier struct {
 func NewBarrier(follower *registrysync.Follower, group *replication.Group, log *bidlog.Log, witnessClient *witness.Client) *Barrier {
 	return &Barrier{
 		// A registry node's answer counts only if it knows no later roster, and it sends none to an obsolete generation.
-		RegistryState: &Freshness{source: "a registry majority", confirm: func(ctx context.Context) error {
-			_, err := follower.Probe(ctx)
-			return err
-		}},
-		LogState: &Freshness{source: "the bid log's leader", confirm: log.WaitCurrent},
-		group:    group, log: log, witness: witnessClient, announcer: &announcer{log: log, witness: witnessClient},
+		RegistryState: &Freshness{source: "a registry majority", confirm: follower.SyncRoster},
+		LogState:      &Freshness{source: "the bid log's leader", confirm: log.WaitCurrent},
+		group:         group, log: log, witness: witnessClient, announcer: &announcer{log: log, witness: witnessClient},
 	}
 }
 
