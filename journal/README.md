@@ -43,6 +43,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 |---|---|---|
 | [release-machine](release-machine.md) | Which rounds a keyper works on, and what it saves | |
 | [release-combiners](release-combiners.md) | All-to-all shares or designated combiners | |
+| [round-fixed-cost](round-fixed-cost.md) | The profile of a round's CPU, and three changes without a gain | |
 | [release-relay](release-relay.md) | Gateways relay the round key between regions | |
 | [mass-restart](mass-restart.md) | Twenty keypers return together | |
 | [release-backlog](release-backlog.md) | Dividing a backlog among the keypers | In part: its batch sizes and times, by [backlog-in-lanes](backlog-in-lanes.md) |

@@ -1,0 +1,67 @@
+# The fixed CPU cost of a round
+
+The goal was to halve the CPU of an empty round in every role, and to return a registry node's at peak to that of a8101f2.
+It was missed: three changes were measured, and none was kept.
+
+## The profile
+
+`perf record -g -e cpu-clock` for 10 s, 43 of 64 keypers, shortly after ddf498f7. One run each, on a 32-core EPYC with AVX-512 and much other load.
+"Empty" has a period of 250 ms, and "peak" 1 s and 5,000 bids/s. Figures are per node and round, and include costs that recur per second.
+
+| | Keyper, empty | Peak | Registry, empty | Peak | Gateway, empty | Peak |
+|---|---|---|---|---|---|---|
+| CPU, ms | 12.8 | 61 | 41 | 459 | 97 | 1,010 |
+| The same without `perf` | 12.7 | 59 | 35 | 382 | 84 | 966 |
+| Writes | 99 | 470 | 312 | 1,433 | 517 | 5,282 |
+| Go's scheduler, % | 14 | 21 | 23 | 15 | 33 | 20 |
+| Its monitor thread, % | below 1 | 7 | 20 | 18 | 11 | 6 |
+| Mesh writes and reads, % | 22 | 20 | 28 | 14 | 19 | 18 |
+| Writing registers or generations, % | 3 | 12 | 6 | **35** | | |
+| Within 25 ms (empty) or 35 ms (peak) of the trigger, % | 51 | 9 | 19 | 2 | 26 | 5 |
+
+The median release took 20 and 33 ms, so the last row approximates what runs between trigger and release. Most of the cost lies outside that time.
+It is wake-ups and messages: an empty round's curve arithmetic, which is the floor, is 5.0 ms in a keyper, 7 in a gateway and none in a registry node.
+The keyper's includes key shares that a new process computes ahead. [The timeline](live-release-timeline.md) has the floor of each stage of a release.
+
+Frames that one node sends per second:
+
+| | Empty | Peak |
+|---|---|---|
+| Gateway: register calls to keypers | 693 | 1,600 |
+| Gateway: cancellations | 214 | 524 |
+| Gateway: keys and releases | 516 | 132 |
+| Gateway: generation calls, and probes | 57, 30 | 302, 316 |
+| Keyper: answers to calls | 54 | 125 |
+| Keyper: shares, values and heartbeats | 132 | 78 |
+| Keyper: pings and pongs | 82 | 82 |
+| Registry: ticks | 292 | 73 |
+| Registry: answers to calls and probes | 420 | 759 |
+| Registry: heads, pings and pongs | 301 | 307 |
+
+## Options
+
+Empty rounds with a period of 100 ms, on 32 virtual cores with AVX2 and a contended host. CPU in ms per round over 7 s, in three alternating runs. Each row includes those above it.
+
+| | Keyper | Registry | Gateway |
+|---|---|---|---|
+| Unchanged | 16.3, 14.3, 13.7 | 30.7, 27.2, 26.1 | 83, 70, 67 |
+| `prepareUntilClosed` polls only for the next two rounds | 15.7, 14.8, 14.9 | 30.5, 28.9, 30.3 | 72, 72, 75 |
+| A cancellation on the live lane waits for the next frame | 15.1, 13.9, 16.6 | 29.6, 26.5, 30.1 | 75, 68, 74 |
+| A timer slack of 250 µs in registry nodes and gateways | 15.5, 14.9, 15.9 | 26.5, 26.2, 27.0 | 64, 70, 75 |
+
+No gain exceeds the spread. The slack may save a registry node 1 to 10%, but it can delay the tick.
+
+The same comparison at peak failed: its sampling interval fell after the load, and the runs with the slack timed out.
+One unchanged run there had 11 violations and a release p99 of 10 s, while the host withheld much CPU time. Their kinds were not recorded. The other eight had none.
+
+## Untried, largest expected gain first
+
+1. Only the leader confirms. At peak each of five gateways calls 64 keypers 25 times a second, and the registry 60 times.
+2. `quorum.Replica` appends to a log. Today each sync creates, syncs and renames a file, and syncs its directory.
+3. The registry's confirmations take the keypers' spacing of 40 ms instead of 10. A receipt waits for both.
+4. An empty round causes 2.7 confirmations at the keypers per gateway. Find which could share one.
+5. Every gateway sends the key and the release to every keyper: 128 writes, while the opening runs.
+6. A sender writes to an idle socket itself, instead of waking the connection's goroutine.
+7. Pings travel with heartbeats, and a response counts as a pong.
+
+Below a period of 250 ms, DKG work still does not yield to live rounds.
