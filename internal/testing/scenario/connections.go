@@ -37,16 +37,17 @@ func (g *generator) dialTraderConnections(ctx context.Context) error {
 	var dials errgroup.Group
 	dials.SetLimit(concurrentDialCount)
 	for _, planned := range g.plan {
-		if g.connections[planned.trader] != nil {
+		index := g.options.getConnectionIndex(planned.trader)
+		if g.connections[index] != nil {
 			continue
 		}
 		connection := &traderConnection{shared: g.client, http: newHTTPClient(g.dial)}
 		// The SDK's pings are rarer than those of newHTTPClient, and a failed request moves on anyway.
 		connection.http.Transport.(*http.Transport).HTTP2 = nil
-		connection.gatewayIndex.Store(int64(planned.trader))
-		g.connections[planned.trader] = connection
+		connection.gatewayIndex.Store(int64(index))
+		g.connections[index] = connection
 		dials.Go(func() error {
-			gateway := connection.getGateway(int64(planned.trader))
+			gateway := connection.getGateway(int64(index))
 			service := tuvalov1connect.NewNodeServiceClient(connection.http, gateway.URL)
 			if _, err := service.GetStatus(ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{})); err != nil {
 				return fmt.Errorf("connect trader %d to %s: %w", planned.trader, gateway.Name, err)

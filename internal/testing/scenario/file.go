@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,12 +25,15 @@ const maxBidCount = 100_000_000
 type Scenario struct {
 	Duration node.Duration `toml:"duration"`
 	Seed     uint64        `toml:"seed"`
-	Network  Network       `toml:"network"`
-	Clients  Clients       `toml:"clients"`
-	Loads    []Load        `toml:"load"`
-	Faults   []Fault       `toml:"fault"`
-	Windows  []Window      `toml:"window"`
-	Expect   []Expectation `toml:"expect"`
+	// DevnetScale, if set, multiplies the bid rates, traders and connections of a run that starts
+	// its own devnet, so that it fits one machine. A running network gets the full load.
+	DevnetScale float64       `toml:"devnet_scale"`
+	Network     Network       `toml:"network"`
+	Clients     Clients       `toml:"clients"`
+	Loads       []Load        `toml:"load"`
+	Faults      []Fault       `toml:"fault"`
+	Windows     []Window      `toml:"window"`
+	Expect      []Expectation `toml:"expect"`
 }
 
 // Network sizes the devnet. A zero value selects the default of `tuvalo devnet`.
@@ -63,6 +67,8 @@ type Clients struct {
 	FollowUpsPerSecond float64 `toml:"follow_ups_per_second"`
 	// OwnConnections gives each trader a connection, and each bid a request, of its own.
 	OwnConnections bool `toml:"own_connections"`
+	// Connections, if set, makes the traders of OwnConnections share that many.
+	Connections int `toml:"connections"`
 	// LeadTime is the least time from a bid's send time to the cutoff of its round.
 	LeadTime node.Duration `toml:"lead_time"`
 	// ReuseEncapsulation makes a trader use one encapsulation per round.
@@ -137,6 +143,10 @@ func (s *Scenario) validate() error {
 		return fmt.Errorf("clients.traders is %d, expected 1 to 1000000", s.Clients.Traders)
 	case s.Clients.Subscribers < 0 || s.Clients.StalledSubscribers < 0:
 		return errors.New("a subscriber count is negative")
+	case s.Clients.Connections < 0 || (s.Clients.Connections > 0 && !s.Clients.OwnConnections):
+		return fmt.Errorf("clients.connections is %d, expected a positive number together with own_connections", s.Clients.Connections)
+	case !(s.DevnetScale >= 0 && s.DevnetScale <= 1):
+		return fmt.Errorf("devnet_scale is %g, expected 0 to 1", s.DevnetScale)
 	case !(s.Clients.FollowUpsPerSecond >= 0):
 		return fmt.Errorf("clients.follow_ups_per_second is %g, expected 0 or more", s.Clients.FollowUpsPerSecond)
 	}
@@ -175,6 +185,23 @@ func (s *Scenario) validate() error {
 		}
 	}
 	return nil
+}
+
+// scaleToDevnet returns a copy with DevnetScale applied.
+func (s *Scenario) scaleToDevnet() *Scenario {
+	scaled, scale := *s, cmp.Or(s.DevnetScale, 1)
+	scaled.Clients.Traders = int(math.Ceil(float64(s.Clients.Traders) * scale))
+	scaled.Clients.Connections = int(math.Ceil(float64(s.Clients.Connections) * scale))
+	scaled.Loads = slices.Clone(s.Loads)
+	for index := range scaled.Loads {
+		scaled.Loads[index].BidsPerSecond *= scale
+	}
+	return &scaled
+}
+
+// getConnectionIndex returns the connection that trader uses with OwnConnections.
+func (c *Clients) getConnectionIndex(trader int32) int32 {
+	return trader % int32(cmp.Or(c.Connections, c.Traders))
 }
 
 // listMarkets returns the display names of all markets, the default one first.

@@ -39,6 +39,8 @@ func TestLoadFileNamesTheCause(t *testing.T) {
 		"only a gateway belongs":            "[[fault]]\naction = 'kill'\ntargets = ['*/keyper:0']",
 		`lists "a" twice`:                   "network.markets = ['a', 'a']",
 		`cutoff_margins: market "a"`:        "network.cutoff_margins.a = '1s'",
+		"clients.connections is 5":          "clients.connections = 5",
+		"devnet_scale is 2":                 "devnet_scale = 2",
 		"window 1: from 0s to 1m0s":         "[[window]]\nto = '1m'",
 		"expect 1 needs a value":            "[[expect]]\nvalue = 'refused_count'",
 		`line 2: unknown key "bids_per_se"`: "bids_per_se = 1",
@@ -150,4 +152,19 @@ func TestSharesAreEvenAndServeFewMarkets(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDevnetScaleReducesLoadAndConnections(t *testing.T) {
+	full, err := LoadFile("../../../scenarios/venue-traders.toml")
+	require.NoError(t, err)
+	full.DevnetScale = 0.01
+	scaled := full.scaleToDevnet()
+	plan := splitLoads(scaled, []string{"default"})[0].createPlan(100*time.Millisecond, 0, 1)
+	traders, connections := map[int32]bool{}, map[int32]bool{}
+	for _, planned := range plan {
+		traders[planned.trader], connections[scaled.Clients.getConnectionIndex(planned.trader)] = true, true
+	}
+	require.InEpsilon(t, full.Loads[0].estimateBidCount()/100, len(plan), 0.05)
+	require.Len(t, connections, full.Clients.Connections/100)
+	require.Greater(t, len(traders), 4*len(connections))
 }

@@ -112,6 +112,8 @@ type Summary struct {
 	LateAdmissionMs Figure `json:"late_admission_ms"`
 	// BacklogMs is the longest time from the end of an outage to a release that it held up.
 	BacklogMs Figure `json:"backlog_ms"`
+	// BacklogOpenMs is the same for the opening of such a round.
+	BacklogOpenMs Figure `json:"backlog_open_ms"`
 
 	OpenMs       Latency `json:"open_ms"`
 	PlaintextMs  Latency `json:"plaintext_ms"`
@@ -191,6 +193,7 @@ func (s *intervalSamples) addRounds(history *checker.History, contains func(chec
 		}
 		if earliest := history.GetEarliestRelease(round.Round); earliest > due {
 			summary.BacklogMs = max(summary.BacklogMs, round.ReleaseMs-measureMillis(due, earliest))
+			summary.BacklogOpenMs = max(summary.BacklogOpenMs, round.OpenMs-measureMillis(due, earliest))
 		}
 		s.opens.addSample(round.OpenMs, margin)
 		s.plaintexts.addSample(round.PlaintextMs, margin)

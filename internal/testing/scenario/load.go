@@ -45,7 +45,7 @@ type generator struct {
 	options    Clients
 	traders    []ed25519.PrivateKey
 	plan       []plannedBid
-	// connections is nil if the traders share client.
+	// connections is keyed by getConnectionIndex. It is nil if the traders share client.
 	connections map[int32]*traderConnection
 	// onOutcome, if it is set, is called after each submission.
 	onOutcome func(trader ed25519.PrivateKey, sealed *bid.Sealed, record checker.Bid)
@@ -159,7 +159,7 @@ func (g *generator) submit(ctx context.Context, trader int32, sealed *bid.Sealed
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	record.SentAt = checker.Now()
-	if connection := g.connections[trader]; connection != nil {
+	if connection := g.connections[g.options.getConnectionIndex(trader)]; connection != nil {
 		connection.submitBid(ctx, sealed, record)
 		return
 	}

@@ -97,7 +97,7 @@ func (m *marketLoad) createPlan(period time.Duration, shareIndex, shareCount int
 			}
 			owner := bidCount
 			if m.Clients.OwnConnections {
-				owner = int(planned.trader) // This is less even, but a trader's connection is in one process.
+				owner = int(m.Clients.getConnectionIndex(planned.trader)) // This is less even, but a trader's connection is in one process.
 			}
 			if bidCount++; m.findShare(owner, shareCount) == shareIndex {
 				plan = append(plan, planned)

@@ -80,6 +80,9 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 	if err := cmp.Or(scenario.Network.checkMarket(markets[0]), options.checkScenario(scenario)); err != nil {
 		return nil, err
 	}
+	if options.Genesis == nil {
+		scenario = scenario.scaleToDevnet()
+	}
 	r := &runner{scenario: scenario, options: options}
 	r.timeline = &timeline{
 		scenario: scenario, onEvent: options.OnEvent, active: map[*Fault][]*devnet.Node{}, recoveries: map[string]Recovery{},
