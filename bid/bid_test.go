@@ -15,6 +15,7 @@ import (
 type fixture struct {
 	network *networktest.Network
 	target  Target
+	key     network.G2
 	sealer  *Sealer
 	opener  *Opener
 	trader  ed25519.PrivateKey
@@ -23,12 +24,17 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	t.Helper()
 	n := networktest.New(t, networktest.Options{})
-	f := &fixture{network: n, target: NewTarget(n.Chain.ID, n.GetEpoch(1).Verified, 7), trader: n.DeriveKey("trader")}
+	return newTargetFixture(t, n, NewTarget(n.Chain.ID, n.GetEpoch(1).Verified, 7), n.ComputeRelease(7).Key)
+}
+
+func newTargetFixture(t testing.TB, n *networktest.Network, target Target, key network.G2) *fixture {
+	t.Helper()
+	f := &fixture{network: n, target: target, key: key, trader: n.DeriveKey("trader")}
 	var err error
 	if f.sealer, err = NewSealer(f.target); err != nil {
 		t.Fatal(err)
 	}
-	if f.opener, err = NewOpener(f.target, n.ComputeRelease(7).Key); err != nil {
+	if f.opener, err = NewOpener(f.target, key); err != nil {
 		t.Fatal(err)
 	}
 	return f
@@ -82,7 +88,7 @@ func TestSizeLimits(t *testing.T) {
 	if _, err := f.sealer.Encapsulate(f.trader).Seal(ID{}, make([]byte, MaxPayloadSize+1)); !errors.Is(err, ErrOversized) {
 		t.Errorf("oversized payload: error %v, expected ErrOversized", err)
 	}
-	data, acceptedCount := append([]byte{formatVersion}, make([]byte, MaxSealedSize)...), 0
+	data, acceptedCount := append([]byte{roundFormat}, make([]byte, MaxSealedSize)...), 0
 	for size := range len(data) + 1 {
 		_, err := Parse(data[:size])
 		if err == nil {

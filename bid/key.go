@@ -7,20 +7,44 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// Target is a round with the epoch that will open it.
+// Target is a round with the epoch that will open it, or a closing round of an auction.
 type Target struct {
 	NetworkID network.Hash
 	Round     network.Round
 	Epoch     network.Epoch
 	EpochHash network.Hash
 	PublicKey network.G1
+	// IsAuction makes Epoch the auction's number, EpochHash its identity and PublicKey its long-term key.
+	IsAuction bool
+}
+
+// NewAuctionTarget returns the target for one closing round of the auction that has number, identity and publicKey.
+func NewAuctionTarget(networkID network.Hash, number uint64, identity network.Hash, publicKey network.G1, closingRound network.Round) Target {
+	return Target{NetworkID: networkID, Round: closingRound, Epoch: network.Epoch(number), EpochHash: identity, PublicKey: publicKey, IsAuction: true}
+}
+
+// hashMessage returns the message whose signature opens the target's bids.
+func (t *Target) hashMessage() *threshold.Message {
+	if t.IsAuction {
+		return threshold.HashAll(threshold.NewAuctionPreimage(t.EpochHash))[0]
+	}
+	return threshold.HashRound(t.Round)
+}
+
+func describeTarget(isAuction bool, round network.Round, epoch network.Epoch) string {
+	if isAuction {
+		return fmt.Sprintf("closing round %d of auction %d", round, epoch)
+	}
+	return fmt.Sprintf("round %d in epoch %d", round, epoch)
 }
 
 // NewTarget returns the target for round. The schedule must assign round to epoch.

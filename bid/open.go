@@ -61,8 +61,8 @@ func NewOpener(target Target, roundKey network.G2) (*Opener, error) {
 	}
 	return &Opener{target: target, fixed: pairing.NewFixed(&point), verifyRoundKey: sync.OnceValue(func() error {
 		publicKey, err := curve.ParseG1(target.PublicKey)
-		if err != nil || !threshold.VerifyPoint(&publicKey, threshold.HashRound(target.Round), &point) {
-			return fmt.Errorf("%s is not the key of round %d in epoch %d", roundKey, target.Round, target.Epoch)
+		if err != nil || !threshold.VerifyPoint(&publicKey, target.hashMessage(), &point) {
+			return fmt.Errorf("%s is not the key of %s", roundKey, describeTarget(target.IsAuction, target.Round, target.Epoch))
 		}
 		return nil
 	})}, nil
@@ -186,8 +186,9 @@ func (o *Opener) OpenOne(sealed *Sealed) (Result, error) {
 
 // CheckBid fails unless sealed is for the round and the epoch of t.
 func (t *Target) CheckBid(sealed *Sealed) error {
-	if sealed.Round != t.Round || sealed.Epoch != t.Epoch {
-		return fmt.Errorf("bid %s is for round %d in epoch %d, expected round %d in epoch %d", sealed.ID, sealed.Round, sealed.Epoch, t.Round, t.Epoch)
+	if sealed.Round != t.Round || sealed.Epoch != t.Epoch || sealed.IsAuction() != t.IsAuction {
+		return fmt.Errorf("bid %s is for %s, expected %s",
+			sealed.ID, describeTarget(sealed.IsAuction(), sealed.Round, sealed.Epoch), describeTarget(t.IsAuction, t.Round, t.Epoch))
 	}
 	return nil
 }

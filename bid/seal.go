@@ -13,7 +13,6 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
-	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -26,19 +25,23 @@ type Sealer struct {
 	powers *curve.PowerTable
 }
 
-// NewSealer is NewMarketSealer for the default market.
+// NewSealer is NewMarketSealer for the default market, or for an auction.
 func NewSealer(target Target) (*Sealer, error) { return NewMarketSealer(target, target.NetworkID) }
 
 // NewMarketSealer computes the one pairing that all bids for target share. Only the market marketID accepts them.
+// An auction's identity covers its market, so its target needs no marketID.
 func NewMarketSealer(target Target, marketID network.Hash) (*Sealer, error) {
 	if target.Round == 0 {
 		return nil, errors.New("round is 0, expected at least 1")
+	}
+	if target.IsAuction {
+		marketID = target.EpochHash
 	}
 	publicKey, err := curve.ParseG1(target.PublicKey)
 	if err != nil {
 		return nil, fmt.Errorf("epoch %d: public key: %w", target.Epoch, err)
 	}
-	base, err := bls12381.Pair([]bls12381.G1Affine{publicKey}, []bls12381.G2Affine{threshold.HashRound(target.Round).GetPoint()})
+	base, err := bls12381.Pair([]bls12381.G1Affine{publicKey}, []bls12381.G2Affine{target.hashMessage().GetPoint()})
 	if err != nil {
 		return nil, fmt.Errorf("pair the public key with round %d: %w", target.Round, err)
 	}
@@ -117,7 +120,9 @@ func padPayload(payload []byte) []byte {
 func (e *Encapsulation) sealPlaintext(id ID, nonce, plaintext []byte) []byte {
 	data := make([]byte, headerSize, overhead-lengthSize+len(plaintext))
 	trader := network.GetIdentity(e.trader)
-	data[0] = formatVersion
+	if data[0] = roundFormat; e.target.IsAuction {
+		data[0] = auctionFormat
+	}
 	binary.BigEndian.PutUint64(data[roundOffset:], uint64(e.target.Round))
 	binary.BigEndian.PutUint64(data[epochOffset:], uint64(e.target.Epoch))
 	copy(data[traderOffset:], trader[:])

@@ -4,15 +4,18 @@
 // the trader's Ed25519 signature. Integers are big-endian.
 //
 //	offset  size
-//	     0     1  format version (1)
-//	     1     8  round
-//	     9     8  epoch
+//	     0     1  format version: 1 for a round, 2 for an auction
+//	     1     8  round, or the auction's closing round
+//	     9     8  epoch, or the auction's number
 //	    17    32  trader
 //	    49    16  bid ID
 //	    65    48  U, a compressed G1 point
 //	   113    12  nonce
 //	   125  c+18  ciphertext of: payload length (2), payload, zeros up to the size class c; tag (16)
 //	 c+143    64  signature
+//
+// An auction's bid is sealed to the auction's identity and opens with the auction's key. That identity also takes the
+// place of the market ID in the signature and of the epoch hash in the key, so no bid passes for one of a round.
 //
 // Whether a bid opens depends only on its bytes and the round key. The package performs no I/O.
 package bid
@@ -41,7 +44,8 @@ const (
 )
 
 const (
-	formatVersion = 1
+	roundFormat   = 1
+	auctionFormat = 2
 	minSizeClass  = 256
 
 	roundOffset  = 1
@@ -91,6 +95,7 @@ func getSizeClass(payloadSize int) int {
 
 // Sealed is a sealed bid with a valid layout. Its fields describe its bytes and must not be modified.
 type Sealed struct {
+	// In the bid of an auction, Round is a closing round and Epoch is the auction's number.
 	Round  network.Round
 	Epoch  network.Epoch
 	Trader network.Identity
@@ -185,8 +190,8 @@ func parseInto(sealed *Sealed, data []byte) (*Sealed, error) {
 	switch class := len(data) - overhead; {
 	case len(data) > MaxSealedSize:
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrOversized, len(data), MaxSealedSize)
-	case len(data) > 0 && data[0] != formatVersion:
-		return nil, fmt.Errorf("sealed bid has format version %d, expected %d", data[0], formatVersion)
+	case len(data) > 0 && data[0] != roundFormat && data[0] != auctionFormat:
+		return nil, fmt.Errorf("sealed bid has format version %d, expected %d or %d", data[0], roundFormat, auctionFormat)
 	case class != getSizeClass(class):
 		return nil, fmt.Errorf("sealed bid has %d bytes, expected %d plus a power of two from %d to %d", len(data), overhead, minSizeClass, MaxPayloadSize)
 	}
@@ -204,10 +209,13 @@ func parseInto(sealed *Sealed, data []byte) (*Sealed, error) {
 // Bytes returns the encoding. The caller must not modify it.
 func (s *Sealed) Bytes() []byte { return s.data }
 
+// IsAuction reports whether the bid is for an auction, and not for a round.
+func (s *Sealed) IsAuction() bool { return s.data[0] == auctionFormat }
+
 // ComputeHash returns the bid hash of receipts and bid roots: the SHA-256 of Bytes.
 func (s *Sealed) ComputeHash() network.Hash { return sha256.Sum256(s.data) }
 
-// VerifySignature checks that Trader signed the whole bid for the market marketID.
+// VerifySignature checks that Trader signed the whole bid for the market marketID, or for the auction with that identity.
 func (s *Sealed) VerifySignature(marketID network.Hash) error {
 	return VerifySignatures([]*Sealed{s}, marketID)[0]
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
 )
 
-func TestVectors(t *testing.T) {
-	f := newFixture(t)
+func TestVectors(t *testing.T) { checkVectors(t, newFixture(t), "bid.json") }
+
+// In these vectors, epoch is the auction's number, epoch_hash its identity and round_key its key.
+func TestAuctionVectors(t *testing.T) { checkVectors(t, newAuctionFixture(t), "auction_bid.json") }
+
+func checkVectors(t *testing.T, f *fixture, fileName string) {
 	random := f.network.NewRandom("bid vectors")
 	var encapsulation *Encapsulation
 	var valid []map[string]any
@@ -29,15 +33,15 @@ func TestVectors(t *testing.T) {
 		valid = append(valid, map[string]any{
 			"payload": hex.EncodeToString(payload), "bid_id": id, "scalar": hex.EncodeToString(scalar.Marshal()), "nonce": hex.EncodeToString(nonce),
 			"point": sealed.Point, "pairing_value": hex.EncodeToString(value.Marshal()), "key": hex.EncodeToString(key[:]),
-			"sealed": hex.EncodeToString(sealed.Bytes()), "bid_hash": sealed.ComputeHash(), "lookup_digest": ComputeLookupDigest(f.target.NetworkID, sealed.Trader, id),
+			"sealed": hex.EncodeToString(sealed.Bytes()), "bid_hash": sealed.ComputeHash(), "lookup_digest": ComputeLookupDigest(f.sealer.marketID, sealed.Trader, id),
 		})
 	}
 	invalid := map[string]string{}
 	for name, sealed := range f.buildInvalidBids(t, encapsulation) {
 		invalid[name] = hex.EncodeToString(sealed.Bytes())
 	}
-	f.network.CheckVectors("../testdata/vectors/bid.json", map[string]any{
+	f.network.CheckVectors("../testdata/vectors/"+fileName, map[string]any{
 		"network_id": f.target.NetworkID, "round": f.target.Round, "epoch": f.target.Epoch, "epoch_hash": f.target.EpochHash, "public_key": f.target.PublicKey,
-		"round_key": f.network.ComputeRelease(f.target.Round).Key, "trader_seed": hex.EncodeToString(f.trader.Seed()), "valid": valid, "invalid": invalid,
+		"round_key": f.key, "trader_seed": hex.EncodeToString(f.trader.Seed()), "valid": valid, "invalid": invalid,
 	})
 }

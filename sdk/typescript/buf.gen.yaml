@@ -4,6 +4,7 @@ inputs:
   - directory: ../../api
     paths:
       - ../../api/tuvalo/v1/anchor.proto
+      - ../../api/tuvalo/v1/auction.proto
       - ../../api/tuvalo/v1/gateway.proto
       - ../../api/tuvalo/v1/network.proto
       - ../../api/tuvalo/v1/node.proto

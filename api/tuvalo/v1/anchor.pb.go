@@ -26,7 +26,7 @@ const (
 type GetCountersignatureRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	// Empty for the default market.
+	// Empty for the default market. For a closing round of an auction, its identity.
 	MarketId      []byte `protobuf:"bytes,50,opt,name=market_id,json=marketId,proto3" json:"market_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -108,6 +108,10 @@ const (
 	RefusalReason_REFUSAL_REASON_PREDECESSOR_MISSING RefusalReason = 100
 	// The round already holds a later bid of the session.
 	RefusalReason_REFUSAL_REASON_OVERTAKEN RefusalReason = 101
+	// The market has no auction with the bid's number, or the bid's round is none of its closing rounds.
+	RefusalReason_REFUSAL_REASON_UNKNOWN_AUCTION   RefusalReason = 200
+	RefusalReason_REFUSAL_REASON_AUCTION_HALTED    RefusalReason = 201
+	RefusalReason_REFUSAL_REASON_AUCTION_CANCELLED RefusalReason = 202
 )
 
 // Enum value maps for RefusalReason.
@@ -132,6 +136,9 @@ var (
 		90:  "REFUSAL_REASON_ROUND_SHARE_USED",
 		100: "REFUSAL_REASON_PREDECESSOR_MISSING",
 		101: "REFUSAL_REASON_OVERTAKEN",
+		200: "REFUSAL_REASON_UNKNOWN_AUCTION",
+		201: "REFUSAL_REASON_AUCTION_HALTED",
+		202: "REFUSAL_REASON_AUCTION_CANCELLED",
 	}
 	RefusalReason_value = map[string]int32{
 		"REFUSAL_REASON_UNSPECIFIED":                0,
@@ -153,6 +160,9 @@ var (
 		"REFUSAL_REASON_ROUND_SHARE_USED":           90,
 		"REFUSAL_REASON_PREDECESSOR_MISSING":        100,
 		"REFUSAL_REASON_OVERTAKEN":                  101,
+		"REFUSAL_REASON_UNKNOWN_AUCTION":            200,
+		"REFUSAL_REASON_AUCTION_HALTED":             201,
+		"REFUSAL_REASON_AUCTION_CANCELLED":          202,
 	}
 )
 
@@ -317,9 +327,11 @@ type SubmitBidsResponse struct {
 	// The rounds of these receipts that a recovery has marked as incomplete. The bids are stored, but the exchange may void the round.
 	IncompleteRounds []uint64 `protobuf:"varint,40,rep,packed,name=incomplete_rounds,json=incompleteRounds,proto3" json:"incomplete_rounds,omitempty"`
 	// The request's positions were enforced. They are ignored until all gateways of the market support them.
-	IsOrdered     bool `protobuf:"varint,100,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOrdered bool `protobuf:"varint,100,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
+	// As `incomplete_rounds`, for the receipts of auctions: their indexes in `verdicts`.
+	IncompleteAuctionVerdicts []uint32 `protobuf:"varint,200,rep,packed,name=incomplete_auction_verdicts,json=incompleteAuctionVerdicts,proto3" json:"incomplete_auction_verdicts,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *SubmitBidsResponse) Reset() {
@@ -371,6 +383,13 @@ func (x *SubmitBidsResponse) GetIsOrdered() bool {
 		return x.IsOrdered
 	}
 	return false
+}
+
+func (x *SubmitBidsResponse) GetIncompleteAuctionVerdicts() []uint32 {
+	if x != nil {
+		return x.IncompleteAuctionVerdicts
+	}
+	return nil
 }
 
 type Verdict struct {
@@ -457,13 +476,14 @@ func (*Verdict_Refusal) isVerdict_Outcome() {}
 
 // A gateway's signed statement that a bid is stored durably.
 type Receipt struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Round   uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Trader  []byte                 `protobuf:"bytes,3,opt,name=trader,proto3" json:"trader,omitempty"`
-	BidId   []byte                 `protobuf:"bytes,4,opt,name=bid_id,json=bidId,proto3" json:"bid_id,omitempty"`
-	BidHash []byte                 `protobuf:"bytes,5,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
-	Gateway []byte                 `protobuf:"bytes,6,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// For the bid of an auction, its number.
+	Epoch   uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Trader  []byte `protobuf:"bytes,3,opt,name=trader,proto3" json:"trader,omitempty"`
+	BidId   []byte `protobuf:"bytes,4,opt,name=bid_id,json=bidId,proto3" json:"bid_id,omitempty"`
+	BidHash []byte `protobuf:"bytes,5,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
+	Gateway []byte `protobuf:"bytes,6,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// A roster version that lists `gateway`.
 	RosterVersion uint64 `protobuf:"varint,7,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	Signature     []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
@@ -641,7 +661,9 @@ type LookupBidRequest struct {
 	Trader []byte                 `protobuf:"bytes,1,opt,name=trader,proto3" json:"trader,omitempty"`
 	BidId  []byte                 `protobuf:"bytes,2,opt,name=bid_id,json=bidId,proto3" json:"bid_id,omitempty"`
 	// The trader's signature on the lookup digest.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The name of the auction in which to look. The lookup digest then has its identity in the place of the market ID.
+	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +719,13 @@ func (x *LookupBidRequest) GetSignature() []byte {
 	return nil
 }
 
+func (x *LookupBidRequest) GetAuction() string {
+	if x != nil {
+		return x.Auction
+	}
+	return ""
+}
+
 type LookupBidResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if no such bid was committed when the request arrived.
@@ -704,9 +733,11 @@ type LookupBidResponse struct {
 	// Rounds up to this one are closed, so a bid for them that has no receipt never gets one.
 	ClosedRound uint64 `protobuf:"varint,2,opt,name=closed_round,json=closedRound,proto3" json:"closed_round,omitempty"`
 	// Bids of rounds up to this one are past their retention or may be lost, so a missing receipt says nothing about them.
-	ExpiredRound  uint64 `protobuf:"varint,3,opt,name=expired_round,json=expiredRound,proto3" json:"expired_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiredRound uint64 `protobuf:"varint,3,opt,name=expired_round,json=expiredRound,proto3" json:"expired_round,omitempty"`
+	// As in GetBidRootResponse.
+	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LookupBidResponse) Reset() {
@@ -758,6 +789,13 @@ func (x *LookupBidResponse) GetExpiredRound() uint64 {
 		return x.ExpiredRound
 	}
 	return 0
+}
+
+func (x *LookupBidResponse) GetAuctionIdentity() []byte {
+	if x != nil {
+		return x.AuctionIdentity
+	}
+	return nil
 }
 
 type ListBidsRequest struct {
@@ -1025,8 +1063,10 @@ func (x *BidRoot) GetMayBeIncomplete() bool {
 }
 
 type GetBidRootRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// The name of an auction that has `round` as a closing round. Empty for the bids of the round itself.
+	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,11 +1108,20 @@ func (x *GetBidRootRequest) GetRound() uint64 {
 	return 0
 }
 
+func (x *GetBidRootRequest) GetAuction() string {
+	if x != nil {
+		return x.Auction
+	}
+	return ""
+}
+
 type GetBidRootResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          *BidRoot               `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  *BidRoot               `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// Set if the request names an auction. A gateway that does not know auctions omits it, and answers about the round.
+	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetBidRootResponse) Reset() {
@@ -1112,10 +1161,19 @@ func (x *GetBidRootResponse) GetRoot() *BidRoot {
 	return nil
 }
 
+func (x *GetBidRootResponse) GetAuctionIdentity() []byte {
+	if x != nil {
+		return x.AuctionIdentity
+	}
+	return nil
+}
+
 type GetBidHashesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Round      uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// As in GetBidRootRequest.
+	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,12 +1222,21 @@ func (x *GetBidHashesRequest) GetFirstIndex() uint64 {
 	return 0
 }
 
+func (x *GetBidHashesRequest) GetAuction() string {
+	if x != nil {
+		return x.Auction
+	}
+	return ""
+}
+
 type GetBidHashesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 2,048 hashes from `first_index`, in ascending order. Empty beyond the last.
-	BidHashes     [][]byte `protobuf:"bytes,1,rep,name=bid_hashes,json=bidHashes,proto3" json:"bid_hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BidHashes [][]byte `protobuf:"bytes,1,rep,name=bid_hashes,json=bidHashes,proto3" json:"bid_hashes,omitempty"`
+	// As in GetBidRootResponse.
+	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetBidHashesResponse) Reset() {
@@ -1205,6 +1272,13 @@ func (*GetBidHashesResponse) Descriptor() ([]byte, []int) {
 func (x *GetBidHashesResponse) GetBidHashes() [][]byte {
 	if x != nil {
 		return x.BidHashes
+	}
+	return nil
+}
+
+func (x *GetBidHashesResponse) GetAuctionIdentity() []byte {
+	if x != nil {
+		return x.AuctionIdentity
 	}
 	return nil
 }
@@ -1275,8 +1349,10 @@ type GetInclusionRequest struct {
 	BidHash []byte                 `protobuf:"bytes,2,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
 	// Also returns `anchor_status` and `denials`, which earlier verifiers refuse in a saved response.
 	IncludeAnchorStatus bool `protobuf:"varint,3,opt,name=include_anchor_status,json=includeAnchorStatus,proto3" json:"include_anchor_status,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in GetBidRootRequest.
+	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInclusionRequest) Reset() {
@@ -1330,6 +1406,13 @@ func (x *GetInclusionRequest) GetIncludeAnchorStatus() bool {
 	return false
 }
 
+func (x *GetInclusionRequest) GetAuction() string {
+	if x != nil {
+		return x.Auction
+	}
+	return ""
+}
+
 type GetInclusionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  *BidRoot               `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
@@ -1340,10 +1423,12 @@ type GetInclusionResponse struct {
 	// The request's bid hash, so that a saved response states which bid it is about.
 	BidHash []byte `protobuf:"bytes,4,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
 	// Only with `include_anchor_status`. `denials` are indexed like the signatures of an anchor.
-	AnchorStatus  RoundAnchorStatus `protobuf:"varint,5,opt,name=anchor_status,json=anchorStatus,proto3,enum=tuvalo.v1.RoundAnchorStatus" json:"anchor_status,omitempty"`
-	Denials       []*Vote           `protobuf:"bytes,6,rep,name=denials,proto3" json:"denials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AnchorStatus RoundAnchorStatus `protobuf:"varint,5,opt,name=anchor_status,json=anchorStatus,proto3,enum=tuvalo.v1.RoundAnchorStatus" json:"anchor_status,omitempty"`
+	Denials      []*Vote           `protobuf:"bytes,6,rep,name=denials,proto3" json:"denials,omitempty"`
+	// As in GetBidRootResponse.
+	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetInclusionResponse) Reset() {
@@ -1414,6 +1499,13 @@ func (x *GetInclusionResponse) GetAnchorStatus() RoundAnchorStatus {
 func (x *GetInclusionResponse) GetDenials() []*Vote {
 	if x != nil {
 		return x.Denials
+	}
+	return nil
+}
+
+func (x *GetInclusionResponse) GetAuctionIdentity() []byte {
+	if x != nil {
+		return x.AuctionIdentity
 	}
 	return nil
 }
@@ -1507,8 +1599,10 @@ func (x *GetProofsRequest) GetIncludeAnchorStatus() bool {
 }
 
 type SubmitAnchorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Anchor        *Anchor                `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Anchor *Anchor                `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// As in GetBidRootRequest.
+	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1548,6 +1642,13 @@ func (x *SubmitAnchorRequest) GetAnchor() *Anchor {
 		return x.Anchor
 	}
 	return nil
+}
+
+func (x *SubmitAnchorRequest) GetAuction() string {
+	if x != nil {
+		return x.Auction
+	}
+	return ""
 }
 
 type SubmitAnchorResponse struct {
@@ -2859,12 +2960,13 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
-	"\vpredecessor\x18\x03 \x01(\x04R\vpredecessor\"\x90\x01\n" +
+	"\vpredecessor\x18\x03 \x01(\x04R\vpredecessor\"\xd1\x01\n" +
 	"\x12SubmitBidsResponse\x12.\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x12.tuvalo.v1.VerdictR\bverdicts\x12+\n" +
 	"\x11incomplete_rounds\x18( \x03(\x04R\x10incompleteRounds\x12\x1d\n" +
 	"\n" +
-	"is_ordered\x18d \x01(\bR\tisOrdered\"t\n" +
+	"is_ordered\x18d \x01(\bR\tisOrdered\x12?\n" +
+	"\x1bincomplete_auction_verdicts\x18\xc8\x01 \x03(\rR\x19incompleteAuctionVerdicts\"t\n" +
 	"\aVerdict\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptH\x00R\areceipt\x12.\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tuvalo.v1.RefusalH\x00R\arefusalB\t\n" +
@@ -2883,15 +2985,17 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.tuvalo.v1.RefusalReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
 	"\x14last_scheduled_round\x18\x03 \x01(\x04R\x12lastScheduledRound\x12&\n" +
-	"\x05limit\x18\x04 \x01(\x0e2\x10.tuvalo.v1.LimitR\x05limit\"_\n" +
+	"\x05limit\x18\x04 \x01(\x0e2\x10.tuvalo.v1.LimitR\x05limit\"z\n" +
 	"\x10LookupBidRequest\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x15\n" +
 	"\x06bid_id\x18\x02 \x01(\fR\x05bidId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x89\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\xb5\x01\n" +
 	"\x11LookupBidResponse\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptR\areceipt\x12!\n" +
 	"\fclosed_round\x18\x02 \x01(\x04R\vclosedRound\x12#\n" +
-	"\rexpired_round\x18\x03 \x01(\x04R\fexpiredRound\"\xaf\x01\n" +
+	"\rexpired_round\x18\x03 \x01(\x04R\fexpiredRound\x12*\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\xaf\x01\n" +
 	"\x0fListBidsRequest\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
@@ -2917,34 +3021,40 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\agateway\x18\x04 \x01(\fR\agateway\x12%\n" +
 	"\x0eroster_version\x18\x05 \x01(\x04R\rrosterVersion\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12*\n" +
-	"\x11may_be_incomplete\x18\a \x01(\bR\x0fmayBeIncomplete\")\n" +
+	"\x11may_be_incomplete\x18\a \x01(\bR\x0fmayBeIncomplete\"D\n" +
 	"\x11GetBidRootRequest\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\"<\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"h\n" +
 	"\x12GetBidRootResponse\x12&\n" +
-	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\"L\n" +
+	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12*\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"g\n" +
 	"\x13GetBidHashesRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex\"5\n" +
+	"firstIndex\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"a\n" +
 	"\x14GetBidHashesResponse\x12\x1d\n" +
 	"\n" +
-	"bid_hashes\x18\x01 \x03(\fR\tbidHashes\"Q\n" +
+	"bid_hashes\x18\x01 \x03(\fR\tbidHashes\x12*\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"Q\n" +
 	"\n" +
 	"MerkleLeaf\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bbid_hash\x18\x02 \x01(\fR\abidHash\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"z\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\x95\x01\n" +
 	"\x13GetInclusionRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x19\n" +
 	"\bbid_hash\x18\x02 \x01(\fR\abidHash\x122\n" +
-	"\x15include_anchor_status\x18\x03 \x01(\bR\x13includeAnchorStatus\"\xa1\x02\n" +
+	"\x15include_anchor_status\x18\x03 \x01(\bR\x13includeAnchorStatus\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\xcd\x02\n" +
 	"\x14GetInclusionResponse\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12-\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x15.tuvalo.v1.MerkleLeafR\x06leaves\x12)\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x12\x19\n" +
 	"\bbid_hash\x18\x04 \x01(\fR\abidHash\x12A\n" +
 	"\ranchor_status\x18\x05 \x01(\x0e2\x1c.tuvalo.v1.RoundAnchorStatusR\fanchorStatus\x12)\n" +
-	"\adenials\x18\x06 \x03(\v2\x0f.tuvalo.v1.VoteR\adenials\"\x84\x02\n" +
+	"\adenials\x18\x06 \x03(\v2\x0f.tuvalo.v1.VoteR\adenials\x12*\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\x84\x02\n" +
 	"\x10GetProofsRequest\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x14\n" +
@@ -2952,9 +3062,10 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x1ainclude_later_attestations\x18\x03 \x01(\bR\x18includeLaterAttestations\x12\"\n" +
 	"\romit_bid_sets\x18\x04 \x01(\bR\vomitBidSets\x12#\n" +
 	"\romit_schedule\x18\x05 \x01(\bR\fomitSchedule\x122\n" +
-	"\x15include_anchor_status\x18\x06 \x01(\bR\x13includeAnchorStatus\"@\n" +
+	"\x15include_anchor_status\x18\x06 \x01(\bR\x13includeAnchorStatus\"[\n" +
 	"\x13SubmitAnchorRequest\x12)\n" +
-	"\x06anchor\x18\x01 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"\x16\n" +
+	"\x06anchor\x18\x01 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\x16\n" +
 	"\x14SubmitAnchorResponse\"u\n" +
 	"\x11GetProofsResponse\x12(\n" +
 	"\x06proofs\x18\x01 \x03(\v2\x10.tuvalo.v1.ProofR\x06proofs\x126\n" +
@@ -3043,7 +3154,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fLIMIT_TRADER\x10\x01\x12\x16\n" +
 	"\x12LIMIT_GATEWAY_LOAD\x10\x02\x12\x14\n" +
-	"\x10LIMIT_DISK_SPACE\x10\x03*\x9b\x05\n" +
+	"\x10LIMIT_DISK_SPACE\x10\x03*\x8b\x06\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_REASON_MALFORMED\x10\x01\x12\x1c\n" +
@@ -3064,7 +3175,10 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x1eREFUSAL_REASON_MARKET_RETIRING\x102\x12#\n" +
 	"\x1fREFUSAL_REASON_ROUND_SHARE_USED\x10Z\x12&\n" +
 	"\"REFUSAL_REASON_PREDECESSOR_MISSING\x10d\x12\x1c\n" +
-	"\x18REFUSAL_REASON_OVERTAKEN\x10e2\xdb\x03\n" +
+	"\x18REFUSAL_REASON_OVERTAKEN\x10e\x12#\n" +
+	"\x1eREFUSAL_REASON_UNKNOWN_AUCTION\x10\xc8\x01\x12\"\n" +
+	"\x1dREFUSAL_REASON_AUCTION_HALTED\x10\xc9\x01\x12%\n" +
+	" REFUSAL_REASON_AUCTION_CANCELLED\x10\xca\x012\xdb\x03\n" +
 	"\n" +
 	"BidService\x12I\n" +
 	"\n" +

@@ -24,8 +24,10 @@ const (
 )
 
 type WatchOpeningRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// As in GetBidRootRequest.
+	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,6 +69,13 @@ func (x *WatchOpeningRequest) GetRound() uint64 {
 	return 0
 }
 
+func (x *WatchOpeningRequest) GetAuction() string {
+	if x != nil {
+		return x.Auction
+	}
+	return ""
+}
+
 // Every message has the two counts. Each other field is set in one message of the stream.
 type WatchOpeningResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -83,8 +92,10 @@ type WatchOpeningResponse struct {
 	Anchor *Anchor  `protobuf:"bytes,96,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// Set in every message of a gateway that has GetPairingValues.
 	ServesPairingValues bool `protobuf:"varint,97,opt,name=serves_pairing_values,json=servesPairingValues,proto3" json:"serves_pairing_values,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in GetBidRootResponse.
+	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WatchOpeningResponse) Reset() {
@@ -173,13 +184,22 @@ func (x *WatchOpeningResponse) GetServesPairingValues() bool {
 	return false
 }
 
+func (x *WatchOpeningResponse) GetAuctionIdentity() []byte {
+	if x != nil {
+		return x.AuctionIdentity
+	}
+	return nil
+}
+
 type GetSealedBidsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// An index in the round's log order.
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// 1 to 1,024.
-	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// As in GetBidRootRequest.
+	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,14 +255,23 @@ func (x *GetSealedBidsRequest) GetCount() uint32 {
 	return 0
 }
 
+func (x *GetSealedBidsRequest) GetAuction() string {
+	if x != nil {
+		return x.Auction
+	}
+	return ""
+}
+
 type GetSealedBidsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The concatenated sealed bids.
 	SealedBids []byte `protobuf:"bytes,1,opt,name=sealed_bids,json=sealedBids,proto3" json:"sealed_bids,omitempty"`
 	// The size of each.
-	Sizes         []uint32 `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sizes []uint32 `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// As in GetBidRootResponse.
+	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetSealedBidsResponse) Reset() {
@@ -289,13 +318,22 @@ func (x *GetSealedBidsResponse) GetSizes() []uint32 {
 	return nil
 }
 
+func (x *GetSealedBidsResponse) GetAuctionIdentity() []byte {
+	if x != nil {
+		return x.AuctionIdentity
+	}
+	return nil
+}
+
 type GetPairingValuesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// At most 4,096 indexes in the round's log order, strictly ascending.
 	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// As in GetBidKeysRequest.
-	Sequence      uint32 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint32 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// As in GetBidRootRequest.
+	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,12 +389,21 @@ func (x *GetPairingValuesRequest) GetSequence() uint32 {
 	return 0
 }
 
+func (x *GetPairingValuesRequest) GetAuction() string {
+	if x != nil {
+		return x.Auction
+	}
+	return ""
+}
+
 type GetPairingValuesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each index, e(U, round key) as 192 bytes of torus coordinates.
-	Values        []byte `protobuf:"bytes,1,opt,name=values,proto3" json:"values,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Values []byte `protobuf:"bytes,1,opt,name=values,proto3" json:"values,omitempty"`
+	// As in GetBidRootResponse.
+	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetPairingValuesResponse) Reset() {
@@ -396,6 +443,13 @@ func (x *GetPairingValuesResponse) GetValues() []byte {
 	return nil
 }
 
+func (x *GetPairingValuesResponse) GetAuctionIdentity() []byte {
+	if x != nil {
+		return x.AuctionIdentity
+	}
+	return nil
+}
+
 // What a bid key depends on besides its encapsulation.
 type OpenerRound struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -403,7 +457,9 @@ type OpenerRound struct {
 	Round     uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	EpochHash []byte                 `protobuf:"bytes,3,opt,name=epoch_hash,json=epochHash,proto3" json:"epoch_hash,omitempty"`
 	// Empty while the caller lacks it.
-	RoundKey      []byte `protobuf:"bytes,4,opt,name=round_key,json=roundKey,proto3" json:"round_key,omitempty"`
+	RoundKey []byte `protobuf:"bytes,4,opt,name=round_key,json=roundKey,proto3" json:"round_key,omitempty"`
+	// Set for a closing round of an auction. `epoch_hash` is then its identity, and `round_key` its key.
+	IsAuction     bool `protobuf:"varint,200,opt,name=is_auction,json=isAuction,proto3" json:"is_auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +520,13 @@ func (x *OpenerRound) GetRoundKey() []byte {
 		return x.RoundKey
 	}
 	return nil
+}
+
+func (x *OpenerRound) GetIsAuction() bool {
+	if x != nil {
+		return x.IsAuction
+	}
+	return false
 }
 
 type DeriveBidKeysRequest struct {
@@ -871,9 +934,10 @@ var File_tuvalo_v1_opening_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\n" +
-	"\x17tuvalo/v1/opening.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/gateway.proto\x1a\x17tuvalo/v1/network.proto\"+\n" +
+	"\x17tuvalo/v1/opening.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/gateway.proto\x1a\x17tuvalo/v1/network.proto\"F\n" +
 	"\x13WatchOpeningRequest\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\"\xdb\x02\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\x87\x03\n" +
 	"\x14WatchOpeningResponse\x12\x1b\n" +
 	"\tbid_count\x18\x01 \x01(\x04R\bbidCount\x12\x1d\n" +
 	"\n" +
@@ -883,29 +947,36 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\asummary\x18\x05 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\x12&\n" +
 	"\x04root\x18_ \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12)\n" +
 	"\x06anchor\x18` \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x122\n" +
-	"\x15serves_pairing_values\x18a \x01(\bR\x13servesPairingValues\"c\n" +
+	"\x15serves_pairing_values\x18a \x01(\bR\x13servesPairingValues\x12*\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"~\n" +
 	"\x14GetSealedBidsRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"N\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"z\n" +
 	"\x15GetSealedBidsResponse\x12\x1f\n" +
 	"\vsealed_bids\x18\x01 \x01(\fR\n" +
 	"sealedBids\x12\x14\n" +
-	"\x05sizes\x18\x02 \x03(\rR\x05sizes\"e\n" +
+	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12*\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\x80\x01\n" +
 	"\x17GetPairingValuesRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\rR\bsequence\"2\n" +
+	"\bsequence\x18\x03 \x01(\rR\bsequence\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"^\n" +
 	"\x18GetPairingValuesResponse\x12\x16\n" +
-	"\x06values\x18\x01 \x01(\fR\x06values\"~\n" +
+	"\x06values\x18\x01 \x01(\fR\x06values\x12*\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\x9e\x01\n" +
 	"\vOpenerRound\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"epoch_hash\x18\x03 \x01(\fR\tepochHash\x12\x1b\n" +
-	"\tround_key\x18\x04 \x01(\fR\broundKey\"\xa2\x01\n" +
+	"\tround_key\x18\x04 \x01(\fR\broundKey\x12\x1e\n" +
+	"\n" +
+	"is_auction\x18\xc8\x01 \x01(\bR\tisAuction\"\xa2\x01\n" +
 	"\x14DeriveBidKeysRequest\x12,\n" +
 	"\x05round\x18\x01 \x01(\v2\x16.tuvalo.v1.OpenerRoundR\x05round\x12&\n" +
 	"\x0eencapsulations\x18\x02 \x01(\fR\x0eencapsulations\x12\x17\n" +

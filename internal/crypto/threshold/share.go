@@ -25,6 +25,7 @@ import (
 const (
 	roundTag   = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_NUL_"
 	releaseTag = "TUVALO_RELEASE_V1_BLS12381G2_XMD:SHA-256_SSWU_RO_"
+	auctionTag = "TUVALO_AUCTION_V1_BLS12381G2_XMD:SHA-256_SSWU_RO_"
 )
 
 // Sizes of the encodings, in bytes.
@@ -71,6 +72,11 @@ func NewRoundPreimage(round network.Round) Preimage {
 // NewReleasePreimage returns the message for a digest of network.Chain.ComputeReleaseDigest.
 func NewReleasePreimage(digest network.Hash) Preimage {
 	return Preimage{Message: digest[:], Tag: releaseTag}
+}
+
+// NewAuctionPreimage returns the message whose signature is the key of the auction that has identity.
+func NewAuctionPreimage(identity network.Hash) Preimage {
+	return Preimage{Message: identity[:], Tag: auctionTag}
 }
 
 // HashRound hashes NewRoundPreimage(round).

@@ -240,6 +240,8 @@ func (a *Admitter) parseBid(data []byte, outcome *Outcome) (isWellFormed bool) {
 		outcome.decide(bidlog.VerdictOversized, err.Error())
 	case err != nil:
 		outcome.decide(bidlog.VerdictMalformed, err.Error())
+	case outcome.Sealed.IsAuction():
+		outcome.decide(bidlog.VerdictMalformed, "this gateway takes no bids for auctions")
 	case a.Chain.Genesis.CheckRound(outcome.Sealed.Round) != nil:
 		a.refuseUnscheduled(outcome)
 	default:

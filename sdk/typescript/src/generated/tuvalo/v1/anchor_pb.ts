@@ -26,7 +26,7 @@ export type GetCountersignatureRequest = Message<"tuvalo.v1.GetCountersignatureR
   round: bigint;
 
   /**
-   * Empty for the default market.
+   * Empty for the default market. For a closing round of an auction, its identity.
    *
    * @generated from field: bytes market_id = 50;
    */
