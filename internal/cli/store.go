@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
@@ -36,7 +37,7 @@ var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, witness.Subdirectory)
 	},
-	anchorstore.Verify,
+	anchorstore.Verify, auctionlog.Verify,
 }
 
 func newStoreCommand() *cobra.Command {

@@ -26,6 +26,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/retention"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
@@ -39,6 +40,7 @@ type gateway struct {
 	runtime   *node.Runtime
 	retention *replicaadmin.Setting
 	follower  *registrysync.Follower
+	auctions  *auctionlog.Log
 	releaser  *releasedriver.Releaser
 	group     *replication.Group
 	witness   *witness.Client
@@ -67,6 +69,9 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		return nil
 	} else if assignment.Chain.MarketID != nodeRuntime.MarketID {
 		return assignment
+	}
+	if g.auctions, err = auctionlog.New(nodeRuntime.GetHost(), nodeRuntime.Data, g.follower); err != nil {
+		return err
 	}
 	if g.releaser, err = releasedriver.New(releasedriver.NewObserverConfig(nodeRuntime, g.follower)); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/keyper/epochkeys"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
@@ -34,6 +35,11 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	witness.ServeUnsignedCopies(runtime, source, registers)
+	auctions, err := auctionlog.New(runtime.GetHost(), runtime.Data, source)
+	if err != nil {
+		return err
+	}
+	auctionlog.ServeVotes(auctions, runtime.Keys.Identity)
 	shares, err := openKeyShares(runtime, source)
 	if err != nil {
 		return err

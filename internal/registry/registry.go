@@ -19,6 +19,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releaserelay"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -42,6 +43,7 @@ type server struct {
 	keypers  *quorum.Client
 	runtime  *node.Runtime
 	follower *registrysync.Follower
+	auctions *auctionlog.Log
 	machine  *machine
 	group    *replication.Group
 	clock    *clock
@@ -72,6 +74,9 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	s := &server{runtime: runtime, follower: source, boardPacer: newPacer(), coverageQueue: newCoverageQueue()}
+	if s.auctions, err = auctionlog.New(runtime.GetHost(), runtime.Data, source); err != nil {
+		return err
+	}
 	s.current = make(chan struct{})
 	// A replica that reports itself caught up must already serve every roster and entry that it has applied.
 	if s.machine, err = newMachine(runtime.Chain, s.publishSchedule); err != nil {

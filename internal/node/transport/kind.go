@@ -180,6 +180,22 @@ const (
 // KindFindBids looks bid IDs up at another gateway.
 const KindFindBids Kind = 106
 
+// The auction log.
+const (
+	KindAuctionHead Kind = 160 + iota
+	KindAuctionFetch
+	// KindAuctionSync has a registry node fetch and sync the sender's final records.
+	KindAuctionSync
+	KindAuctionSignerStatus
+	KindAuctionProbe
+	// KindAuctionSign asks a registry node for its decision on a record, or a keyper for its vote.
+	KindAuctionSign
+	KindAuctionCommand
+	KindAuctionKeyRequest
+	// KindAuctionReadIndex asks a registry node for an index that covers the acknowledgements it took part in.
+	KindAuctionReadIndex
+)
+
 // kindSpecs lists every kind.
 var kindSpecs = [256]kindSpec{
 	// Replication.
@@ -238,6 +254,17 @@ var kindSpecs = [256]kindSpec{
 
 	KindRegister: {"register", Live, anyRole, 4 << 20, 5},
 
+	// The auction log.
+	KindAuctionHead:         {"auction head", Live, anyRole, 16, 5},
+	KindAuctionFetch:        {"auction fetch", Bulk, anyRole, 16, 5},
+	KindAuctionSync:         {"auction sync", Live, registries, 16, 5},
+	KindAuctionSignerStatus: {"auction signer status", Live, []network.Role{network.RoleRegistry, network.RoleKeyper}, 0, 5},
+	KindAuctionProbe:        {"auction probe", Live, registries, 8 << 10, 5},
+	KindAuctionSign:         {"auction sign", Bulk, registries, 512 << 10, 5},
+	KindAuctionCommand:      {"auction command", Bulk, replicas, 2 << 10, 5},
+	KindAuctionKeyRequest:   {"auction key request", Bulk, replicas, 0, 5},
+	KindAuctionReadIndex:    {"auction read index", Live, replicas, 0, 5},
+
 	// Denials.
 	KindDenial:       {"denial", Live, registries, 128, 5},
 	KindInquiry:      {"inquiry", Bulk, registries, 4 << 10, 5},
@@ -283,6 +310,7 @@ const minResponseLimit = 128 << 10
 
 var responseLimits = map[Kind]int{
 	KindScheduleFetch: MaxMessageSize, KindBoardFetch: 2 << 20, KindBoardCopyFetch: 2 << 20, KindFetchCountersignatures: 4 << 20,
+	KindAuctionFetch: 2 << 20, KindAuctionSignerStatus: 512 << 10,
 }
 
 func checkResponseSize(kind Kind, size int) error {

@@ -72,16 +72,20 @@ func (c *Certificate) verifyKeyperVotes(chain *network.Chain, hash network.Hash)
 	return err
 }
 
+// GetQuorumSize returns how many registry nodes, or keypers, of roster must sign a record.
+func GetQuorumSize(roster *network.Roster, role network.Role) int {
+	if role == network.RoleRegistry {
+		return roster.GetRegistryMajority()
+	}
+	return roster.Threshold
+}
+
 func verifyQuorum(chain *network.Chain, name string, role network.Role, version uint64, votes []network.Vote, message network.Hash) error {
 	roster, err := chain.GetRoster(version)
 	if err != nil {
 		return err
 	}
-	minimum := roster.Threshold
-	if role == network.RoleRegistry {
-		minimum = roster.GetRegistryMajority()
-	}
-	if err := network.VerifyVotes(roster.GetMembers(role), votes, message, minimum); err != nil {
+	if err := network.VerifyVotes(roster.GetMembers(role), votes, message, GetQuorumSize(roster, role)); err != nil {
 		return fmt.Errorf("%s votes: %w", name, err)
 	}
 	return nil

@@ -38,6 +38,12 @@ func compareOpenings(a, b *Auction) int {
 // GetHead returns the index and hash of the last record, or zeros.
 func (s *State) GetHead() (index uint64, hash network.Hash) { return s.head.Index, s.hash }
 
+// GetRound returns the round of the last record, or 0.
+func (s *State) GetRound() network.Round { return s.head.Round }
+
+// GetCommittee returns the roster whose keypers vote on the next record, beside any successor. It is nil while the log is empty.
+func (s *State) GetCommittee() *network.Roster { return s.keyring.committee }
+
 // GetAuction returns nil if no auction has number.
 func (s *State) GetAuction(number Number) *Auction { return getNumbered(s.auctions, uint64(number)) }
 

@@ -1,6 +1,7 @@
 package auction
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -31,14 +32,13 @@ func NewVoter(key ed25519.PrivateKey, state *State, voted *Certificate, save fun
 // roster, and triggered is its latest verified trigger. A repeated call returns the same signature.
 func (v *Voter) Vote(chain *network.Chain, signed *Certificate, triggered network.Round) (network.Signature, error) {
 	hash := signed.ComputeHash(chain.ID)
-	isRepeated := v.voted != nil && v.voted.ComputeHash(chain.ID) == hash
-	if v.voted != nil && v.voted.Index >= signed.Index && !isRepeated {
-		return network.Signature{}, signed.wrapError(fmt.Errorf("%w at index %d", ErrAlreadyVoted, v.voted.Index))
+	if err := checkFirstOfIndex(chain, v.voted, signed); err != nil {
+		return network.Signature{}, err
 	}
 	if err := v.checkRecord(chain, signed, triggered); err != nil {
 		return network.Signature{}, err
 	}
-	if !isRepeated {
+	if v.voted == nil || v.voted.Index < signed.Index {
 		// Sync before signing: a keyper that forgot a vote could sign a conflicting record.
 		if err := v.save(signed); err != nil {
 			return network.Signature{}, signed.wrapError(err)
@@ -46,6 +46,23 @@ func (v *Voter) Vote(chain *network.Chain, signed *Certificate, triggered networ
 		v.voted = signed
 	}
 	return network.Sign(v.key, hash), nil
+}
+
+// SignDecision is a registry node's Vote. last is the last record that it has signed, or nil.
+// The caller must sync probed before it sends the signature.
+func (s *State) SignDecision(chain *network.Chain, key ed25519.PrivateKey, last, probed *Certificate) (network.Signature, error) {
+	if err := cmp.Or(checkFirstOfIndex(chain, last, probed), probed.VerifyProbed(chain), s.Check(chain, &probed.Record)); err != nil {
+		return network.Signature{}, err
+	}
+	return network.Sign(key, ComputeDecisionDigest(probed.ComputeHash(chain.ID), probed.RegistryVersion)), nil
+}
+
+// checkFirstOfIndex refuses next unless it is last, or has a higher index.
+func checkFirstOfIndex(chain *network.Chain, last, next *Certificate) error {
+	if last != nil && last.Index >= next.Index && last.ComputeHash(chain.ID) != next.ComputeHash(chain.ID) {
+		return next.wrapError(fmt.Errorf("%w at index %d", ErrAlreadyVoted, last.Index))
+	}
+	return nil
 }
 
 func (v *Voter) checkRecord(chain *network.Chain, signed *Certificate, triggered network.Round) error {

@@ -1,0 +1,57 @@
+// Package auctionlog keeps every node's copy of the auction log, and holds what a keyper or a registry node needs to sign its records.
+// The rules are in package auction, and the registry's leader runs package sequencer.
+//
+// Invariants:
+//   - Every record is verified against the roster chain, so any peer may be its source.
+//   - A node signs one record per index, and syncs it and all earlier records first.
+//   - After a start it signs nothing before it has read a threshold of the keypers, because its disk may be old.
+//   - While the log is empty, no message is sent and no file is written.
+package auctionlog
+
+import (
+	"context"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// Follower is the part of registrysync.Follower that a Log uses.
+type Follower interface {
+	GetChain() *network.Chain
+	GetNewestCommittee() *network.Roster
+	GetOldestRosterVersion() uint64
+	GetTrigger() (trigger.Trigger, time.Time)
+	ListPeers(roles ...network.Role) []network.Identity
+	Subscribe() <-chan struct{}
+}
+
+// Log is a Copy that follows its peers. It is safe for concurrent use.
+type Log struct {
+	*Copy
+	host     node.Host
+	follower Follower
+	fetcher  *fetcher
+	reads    readIndexBatcher
+}
+
+// New opens the node's copy and registers its handlers and tasks. It may be called only during setup.
+func New(host node.Host, data *datadir.Directory, follower Follower) (*Log, error) {
+	local, err := Open(data, follower.GetChain)
+	if err != nil {
+		return nil, err
+	}
+	host.LogDamage("auction records are damaged and are fetched again", local.store.damage...)
+	return &Log{Copy: local, host: host, follower: follower, fetcher: startFetcher(host, local, follower)}, nil
+}
+
+// FetchFrom has the records after the head fetched from peer, which seems to have some. It does not block.
+func (l *Log) FetchFrom(peer network.Identity) { l.fetcher.recordHead(peer, l.GetIndex()+1) }
+
+// FetchThrough is WaitIndex for a record that peer claims to have.
+func (l *Log) FetchThrough(ctx context.Context, peer network.Identity, index uint64) error {
+	l.fetcher.recordHead(peer, index)
+	return l.WaitIndex(ctx, index)
+}

@@ -1,0 +1,168 @@
+package auctionlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// WaitCurrent returns once View shows every record that was acknowledged before the call.
+// It takes one round trip to a registry majority, which shares a node with the holders of each such record.
+func (l *Log) WaitCurrent(ctx context.Context) error {
+	for {
+		index, err := l.reads.fetch(ctx, l.fetchReadIndex)
+		if err == nil {
+			waitContext, cancel := context.WithTimeout(ctx, callTimeout)
+			err = l.WaitIndex(waitContext, index)
+			cancel()
+		}
+		if err == nil {
+			return nil
+		}
+		if !wakeup.Sleep(ctx, retryDelay) {
+			return fmt.Errorf("confirm that the auction log is current: %w", errors.Join(ctx.Err(), err))
+		}
+	}
+}
+
+// fetchReadIndex returns the lowest index that covers the answers of some registry majority.
+func (l *Log) fetchReadIndex(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	roster, registries := l.listRegistries()
+	majority := roster.GetRegistryMajority()
+	var indexes []uint64
+	var cause error
+	for result := range transport.CallAll(ctx, registries, transport.NewCall[peerpb.AuctionReadIndex](l.host.Mesh, transport.KindAuctionReadIndex, &peerpb.AuctionHead{})) {
+		if version := result.Value.GetRosterVersion(); version > roster.Version {
+			result.Err = fmt.Errorf("registry node %.8s has roster version %d, expected %d", result.Peer, version, roster.Version)
+		}
+		if result.Err != nil {
+			cause = result.Err
+			continue
+		}
+		l.fetcher.recordHead(result.Peer, result.Value.GetIndex())
+		indexes = append(indexes, result.Value.GetIndex())
+		// Further answers can only lower the result, which matters if one node claims a record that does not exist.
+		if slices.Sort(indexes); len(indexes) >= majority && indexes[majority-1] <= l.GetIndex() {
+			break
+		} else if len(indexes) == majority {
+			defer time.AfterFunc(retryDelay, cancel).Stop()
+		}
+	}
+	if len(indexes) < majority {
+		return 0, fmt.Errorf("%d of %d registry nodes have answered, expected %d: %w", len(indexes), len(registries), majority, cause)
+	}
+	return indexes[majority-1], nil
+}
+
+// readIndexBatcher runs one query at a time. All callers that arrive during one share the next.
+type readIndexBatcher struct {
+	mutex         sync.Mutex
+	running, next *readIndexQuery
+}
+
+type readIndexQuery struct {
+	done  chan struct{}
+	index uint64
+	err   error
+}
+
+func (b *readIndexBatcher) fetch(ctx context.Context, run func(context.Context) (uint64, error)) (uint64, error) {
+	b.mutex.Lock()
+	if b.next == nil {
+		b.next = &readIndexQuery{done: make(chan struct{})}
+	}
+	query := b.next
+	for query == b.next && b.running != nil {
+		earlier := b.running
+		b.mutex.Unlock()
+		if err := earlier.wait(ctx); err != nil {
+			return 0, err
+		}
+		b.mutex.Lock()
+	}
+	isOwner := query == b.next
+	if isOwner {
+		b.running, b.next = query, nil
+	}
+	b.mutex.Unlock()
+	if isOwner {
+		query.index, query.err = run(ctx)
+		b.mutex.Lock()
+		b.running = nil
+		b.mutex.Unlock()
+		close(query.done)
+	} else if err := query.wait(ctx); err != nil {
+		return 0, err
+	}
+	return query.index, query.err
+}
+
+func (q *readIndexQuery) wait(ctx context.Context) error {
+	select {
+	case <-q.done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// serveReadIndex registers a registry node's side of WaitCurrent. The node may have lost an acknowledged record
+// with its disk, or have been no holder under an earlier roster, so it first reads the keypers once per roster version.
+func serveReadIndex(log *Log) {
+	lock := semaphore.NewWeighted(1)
+	var surveyed *network.Roster
+	log.host.Mesh.HandleCall(transport.KindAuctionReadIndex, func(ctx context.Context, _ network.Identity, _ []byte) ([]byte, error) {
+		if err := lock.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer lock.Release(1)
+		roster := log.follower.GetChain().GetLatestRoster()
+		if surveyed == nil || surveyed.Version != roster.Version {
+			// The caller leaves once a majority has answered, which must not keep this node from ever joining one.
+			if err := log.fetchFinalRecords(context.WithoutCancel(ctx)); err != nil {
+				return nil, err
+			}
+			surveyed = roster
+		}
+		return proto.Marshal(&peerpb.AuctionReadIndex{Index: log.GetIndex(), RosterVersion: roster.Version})
+	})
+	log.host.Mesh.HandleCall(transport.KindAuctionSync, func(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
+		var head peerpb.AuctionHead
+		if err := proto.Unmarshal(request, &head); err != nil {
+			return nil, err
+		}
+		if err := log.FetchThrough(ctx, from, head.GetIndex()); err != nil {
+			return nil, err
+		}
+		return nil, log.Sync()
+	})
+}
+
+// fetchFinalRecords returns nil if the copy has every record that was final before the call.
+func (l *Log) fetchFinalRecords(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		signed, err := l.Survey(ctx, network.RoleKeyper)
+		if signed == nil {
+			return err
+		}
+		// It may have been final. The registry's leader finishes it in either case.
+		if err := l.WaitIndex(ctx, signed.Index); err != nil || signed.SuccessorVersion == signed.CommitteeVersion {
+			return err
+		}
+	}
+}
