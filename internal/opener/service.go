@@ -116,6 +116,7 @@ func (s *service) addRound(caller network.Identity, message *tuvalov1.OpenerRoun
 	target := bid.Target{
 		NetworkID: convert.ReadFixed[network.Hash](&reader, "network_id", message.GetNetworkId()),
 		Round:     network.Round(message.GetRound()),
+		IsAuction: message.GetIsAuction(),
 		EpochHash: convert.ReadFixed[network.Hash](&reader, "epoch_hash", message.GetEpochHash()),
 	}
 	if err := errors.Join(reader.Err, s.genesis.CheckRound(target.Round)); err != nil {

@@ -304,7 +304,7 @@ func (b *batch) reserveRounds(ctx context.Context, outcomes []*Outcome) error {
 	}
 	rounds := make([]network.Round, len(outcomes))
 	for i, outcome := range outcomes {
-		rounds[i] = outcome.Sealed.Round
+		rounds[i] = outcome.GetSetKey()
 	}
 	if err := b.ReserveRounds(ctx, slices.Compact(rounds)); err != nil {
 		return fmt.Errorf("reserve the bids' rounds at the registry: %w", err)

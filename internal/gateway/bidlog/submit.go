@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -31,6 +32,9 @@ type Submission struct {
 	Position Position
 	absence  absence
 }
+
+// GetSetKey returns the key of the bid set that the bid is for.
+func (s *Submission) GetSetKey() network.Round { return setkey.GetBidKey(s.Sealed) }
 
 // absence describes the state in which ReadAdmissionStatuses did not find a bid's ID. It is zero otherwise.
 // A sequence means nothing in another generation's log, so it holds only until the state is replaced.

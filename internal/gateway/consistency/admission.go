@@ -30,7 +30,7 @@ func (b *Barrier) ConfirmAdmission(ctx context.Context, admit func() ([]admissio
 			if outcome := &outcomes[i]; outcome.Verdict.IsStored() || outcome.Verdict == bidlog.VerdictTooLate || outcome.Verdict == bidlog.VerdictOvertaken {
 				decided = append(decided, outcome)
 			} else if outcome.Verdict == bidlog.VerdictRoundFull {
-				decided, err = append(decided, outcome), cmp.Or(err, b.witness.RecordFullRound(outcome.Sealed.Round))
+				decided, err = append(decided, outcome), cmp.Or(err, b.witness.RecordFullRound(outcome.GetSetKey()))
 			}
 		}
 		if len(decided) > 0 && err == nil {
@@ -49,7 +49,7 @@ func (b *Barrier) ConfirmAdmission(ctx context.Context, admit func() ([]admissio
 func listDuplicateRounds(decided []*admission.Outcome) (rounds []network.Round) {
 	for _, outcome := range decided {
 		if outcome.Verdict == bidlog.VerdictDuplicate {
-			rounds = append(rounds, outcome.Sealed.Round)
+			rounds = append(rounds, outcome.GetSetKey())
 		}
 	}
 	return rounds
@@ -59,7 +59,7 @@ func listDuplicateRounds(decided []*admission.Outcome) (rounds []network.Round) 
 func (b *Barrier) flagIncompleteRounds(decided []*admission.Outcome) {
 	marked := b.log.GetIncompleteRounds()
 	for _, outcome := range decided {
-		outcome.IsRoundIncomplete = outcome.IsRoundIncomplete || marked.Contains(outcome.Sealed.Round)
+		outcome.IsRoundIncomplete = outcome.IsRoundIncomplete || marked.Contains(outcome.GetSetKey())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -136,7 +137,7 @@ func (a *announcer) waitUntil(ctx context.Context, atRegistry, atKeypers announc
 
 // waitClosed returns once round has its final bid set.
 func (a *announcer) waitClosed(ctx context.Context, round network.Round) error {
-	if round > a.getAnnounced().closedRound {
+	if round = setkey.GetRound(round); round > a.getAnnounced().closedRound {
 		if err := a.log.WaitClosed(ctx, round); err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
@@ -95,7 +96,8 @@ func (c *Client) PrepareClaim(ctx context.Context, firstOpen network.Round) (Cla
 // Grant is a committed claim, with what the earlier generations may have acknowledged.
 type Grant struct {
 	Claim
-	// UncertainRounds holds the rounds for which the replica may lack a bid. It can reach beyond the schedule.
+	// UncertainRounds holds the rounds for which the replica may lack a bid. It can reach beyond the schedule,
+	// and has the set keys of auctions, also of those that do not exist.
 	UncertainRounds roundset.Set
 	revocations     []*revocation
 	// lastGapRevision is the highest revision at which revocations may lack one, or 0.
@@ -112,7 +114,7 @@ func (g *Grant) setRevocations(entries []*revocation) {
 // CommitClaim returns once the keypers and a registry majority have synced claim, and the latter knows no higher generation. From then on no
 // older generation acknowledges a bid or a revocation. It may have that effect after an error too.
 func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
-	grant := Grant{Claim: claim, UncertainRounds: roundset.New(claim.firstUncertainRound, roundset.MaxRound)}
+	grant := Grant{Claim: claim, UncertainRounds: setkey.AddAuctions(roundset.New(claim.firstUncertainRound, setkey.MaxRound))}
 	responses, err := c.sendClaim(ctx, claim)
 	gathered := c.gathered
 	if c.gathered = (gatheredRevocations{}); err == nil {
@@ -140,7 +142,8 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	}
 	c.group.SetWitnessedTermStarts(decodeTermStarts(slices.Concat(termStarts.GetStarts(), grant.known.GetTermStarts())))
 	if reserved, isKnown := c.findReservations(ctx, responses, witnessed); isKnown {
-		grant.UncertainRounds = grant.UncertainRounds.Intersect(reserved)
+		// A report repeats only the reservations of open sets. Those of the closed rounds stand for the auctions that have closed in them.
+		grant.UncertainRounds = grant.UncertainRounds.Intersect(setkey.AddAuctions(reserved))
 	}
 	return grant, nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -12,9 +13,13 @@ import (
 // maxFullRoundCount bounds a record. That many full rounds hold at least 64 million bids or 96 GiB.
 const maxFullRoundCount = 64
 
+func isClosed(key, closedRound uint64) bool {
+	return uint64(setkey.GetRound(network.Round(key))) <= closedRound
+}
+
 // mergeFullRounds returns the first rounds of lists that follow closedRound.
 func mergeFullRounds(closedRound uint64, lists ...[]uint64) []uint64 {
-	rounds := slices.DeleteFunc(slices.Concat(lists...), func(round uint64) bool { return round <= closedRound })
+	rounds := slices.DeleteFunc(slices.Concat(lists...), func(round uint64) bool { return isClosed(round, closedRound) })
 	slices.Sort(rounds)
 	rounds = slices.Compact(rounds)
 	return rounds[:min(len(rounds), maxFullRoundCount)]
@@ -23,11 +28,11 @@ func mergeFullRounds(closedRound uint64, lists ...[]uint64) []uint64 {
 // RecordFullRound makes the next confirmation store that round has refused a bid because it is full.
 func (c *Client) RecordFullRound(round network.Round) error {
 	known := c.getRecord()
-	if uint64(round) <= known.GetClosedRound() || slices.Contains(known.GetFullRounds(), uint64(round)) {
+	if isClosed(uint64(round), known.GetClosedRound()) || slices.Contains(known.GetFullRounds(), uint64(round)) {
 		return nil
 	}
 	if count := len(known.GetFullRounds()); count >= maxFullRoundCount {
-		return fmt.Errorf("round %d and %d other open rounds are full, expected at most %d in all", round, count, maxFullRoundCount)
+		return fmt.Errorf("%s and %d other open rounds are full, expected at most %d in all", setkey.Describe(round), count, maxFullRoundCount)
 	}
 	c.learnRecord(&record{FullRounds: []uint64{uint64(round)}})
 	return nil
@@ -43,7 +48,7 @@ func selectSupportedFullRounds(records []*record, supporterCount int) (supported
 	}
 	for round, holderCount := range holderCounts {
 		for _, copied := range records {
-			if copied.GetClosedRound() >= round {
+			if isClosed(round, copied.GetClosedRound()) {
 				holderCount++
 			}
 		}

@@ -8,12 +8,15 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // A lost log may hold a bid for any scheduled round, which is hours of rounds. So that a recovery has to mark fewer, a
 // gateway proposes a bid only after a registry majority and the keypers know that its round is reserved.
+//
+// The closing rounds of auctions are reserved in the same set, under their keys of package setkey.
 //
 // The registry nodes keep reservations in memory, so no bid waits for their disks. A node that has started
 // knows all of them only once a leader has told it the rounds of the bids that are already stored,
@@ -43,12 +46,13 @@ func encodeRounds(set roundset.Set) (bounds []uint64) {
 	return bounds
 }
 
-func decodeRounds(bounds []uint64) (set roundset.Set) {
+func decodeRounds(bounds []uint64) roundset.Set {
+	var ranges []roundset.Set
 	for pair := range slices.Chunk(bounds, 2) {
 		first, last := network.Round(pair[0]), network.Round(pair[len(pair)-1])
-		set = uniteRounds(set, roundset.New(first, min(last, roundset.MaxRound)))
+		ranges = append(ranges, roundset.New(first, min(last, roundset.MaxRound)))
 	}
-	return set
+	return uniteRounds(roundset.FindCovered(ranges, 1), nil)
 }
 
 // marketReservations is what a registry node knows of one market.
@@ -96,7 +100,11 @@ func newReserver(period time.Duration) *reserver {
 }
 
 // widenRound returns the unit of round and the next one, so that a steady flow of bids finds its rounds reserved.
+// The neighbours of an auction's set key are other auctions, which a recovery should not mark.
 func (r *reserver) widenRound(round network.Round) roundset.Range {
+	if setkey.IsAuction(round) {
+		return roundset.Range{First: round, Last: round}
+	}
 	first := round - round%r.roundsPerUnit
 	return roundset.Range{First: max(first, 1), Last: first + 2*r.roundsPerUnit - 1}
 }
@@ -105,7 +113,11 @@ func (r *reserver) widenRound(round network.Round) roundset.Range {
 func (r *reserver) requestThrough(closedRound network.Round) roundset.Set {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.requested = uniteRounds(r.requested, roundset.New(1, r.widenRound(closedRound).Last))
+	through := roundset.New(1, r.widenRound(closedRound).Last)
+	if setkey.IsAuction(r.requested.GetHighest()) {
+		through = setkey.AddAuctions(through) // This joins the ranges of the closed sets.
+	}
+	r.requested = uniteRounds(r.requested, through)
 	return r.requested
 }
 
@@ -150,7 +162,7 @@ func (c *Client) reserveAtKeypers(ctx context.Context, rounds []network.Round) e
 // Each keyper that confirms a later position then holds their reservations. A closed round needs none, because the record covers it.
 func (c *Client) RepeatReservations(ctx context.Context, rounds []network.Round) error {
 	closedRound := c.log.GetClosedRound()
-	if open := slices.DeleteFunc(slices.Clone(rounds), func(round network.Round) bool { return round <= closedRound }); len(open) > 0 {
+	if open := slices.DeleteFunc(slices.Clone(rounds), func(round network.Round) bool { return setkey.GetRound(round) <= closedRound }); len(open) > 0 {
 		return c.reserveAtKeypers(ctx, open)
 	}
 	return nil
