@@ -157,8 +157,17 @@ func (c *Client) Confirm(ctx context.Context, committee *network.Roster, call fu
 
 // ConfirmWithMinimum is Confirm, but reports too few holders also while the minimum is lifted.
 func (c *Client) ConfirmWithMinimum(ctx context.Context, committee *network.Roster, call func(context.Context, network.Identity) error) error {
+	return c.confirmHolders(ctx, committee, getMinimum(committee), call)
+}
+
+// confirmWithThreshold is Confirm without the minimum, whether or not that is lifted.
+func (c *Client) confirmWithThreshold(ctx context.Context, committee *network.Roster, call func(context.Context, network.Identity) error) error {
+	return c.confirmHolders(ctx, committee, committee.Threshold, call)
+}
+
+func (c *Client) confirmHolders(ctx context.Context, committee *network.Roster, minimum int, call func(context.Context, network.Identity) error) error {
 	keypers := listKeypers(committee, c.isResponsive)
-	if len(keypers) < getMinimum(committee) && !c.IsLifted() {
+	if len(keypers) < minimum && !c.IsLifted() {
 		keypers = listKeypers(committee, c.isConnected)
 	}
 	callContext, cancel := context.WithTimeout(ctx, CallTimeout)
@@ -178,7 +187,7 @@ func (c *Client) ConfirmWithMinimum(ctx context.Context, committee *network.Rost
 			break
 		}
 	}
-	return checkCount(committee, holderCount, getMinimum(committee), cause)
+	return checkCount(committee, holderCount, minimum, cause)
 }
 
 func (c *Client) recordResult(keyper network.Identity, err error) {

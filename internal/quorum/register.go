@@ -43,6 +43,8 @@ type Config[T proto.Message] struct {
 	GetFence func(T) []uint64
 	// CallOlderKeyper replaces a write to a keyper without registers. It may be nil.
 	CallOlderKeyper func(ctx context.Context, keyper network.Identity, value T) error
+	// NeedsThreshold makes a write fail without a threshold of holders, also while the minimum is lifted.
+	NeedsThreshold bool
 	// Dependencies are other registers of Group. Each holder of a write also has what this process has confirmed in them before.
 	Dependencies []Dependency
 }
@@ -193,7 +195,7 @@ func (r *Register[T]) writeValue(ctx context.Context, value T, durability Durabi
 		return err
 	}
 	committee, err := r.client.GetServingCommittee()
-	if err != nil && r.client.IsLifted() {
+	if err != nil && r.client.IsLifted() && !r.config.NeedsThreshold {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, err)
@@ -205,7 +207,11 @@ func (r *Register[T]) writeValue(ctx context.Context, value T, durability Durabi
 	}
 	send := transport.NewCall[peerpb.QuorumResponse](r.client.mesh, transport.KindRegister, request)
 	received := make(chan *peerpb.QuorumResponse, len(committee.Keypers))
-	err = r.client.Confirm(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
+	confirm := r.client.Confirm
+	if r.config.NeedsThreshold {
+		confirm = r.client.confirmWithThreshold
+	}
+	err = confirm(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
 		answer, err := send(ctx, keyper)
 		if errors.Is(err, transport.ErrUnsupportedKind) && r.config.CallOlderKeyper != nil {
 			return r.config.CallOlderKeyper(ctx, keyper, r.Get())

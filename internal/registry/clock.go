@@ -95,6 +95,15 @@ func (c *clock) getAgreedTime() (agreed time.Time, ok bool) {
 	return agreed, ok
 }
 
+// readTimeAndRound returns the agreed time, and the round with which the node would answer a probe.
+func (c *clock) readTimeAndRound() (agreed time.Time, round network.Round, ok bool) {
+	c.useTicker(func(_ *network.Chain, now trigger.Reading) {
+		agreed, _ = c.ticker.GetAgreedTime(now)
+		round, ok = c.ticker.AnswerProbe(now)
+	})
+	return agreed, round, ok
+}
+
 func (c *clock) answerProbe(from network.Identity, payload []byte) {
 	probe, err := trigger.ParseProbe(payload)
 	if err != nil || c.isFenced(from) {

@@ -26,6 +26,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
+	"github.com/tuvalo-exchange/tuvalo/internal/registry/sequencer"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -126,6 +127,10 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 
+	sequencer.Start(sequencer.Config{
+		Host: runtime.GetHost(), Key: runtime.Keys.Identity, Auctions: s.auctions, Follower: source, Keypers: s.keypers, Group: s.group,
+		ReadClock: s.clock.readTimeAndRound, ListSharings: s.listSharings, RequestKey: s.requestLongTermKey, IsRevoked: generations.IsCredentialRevoked,
+	})
 	source.SetSource(s)
 	s.publishSchedule()
 	runtime.Mesh.HandleCall(transport.KindBoardFetch, s.serveBoardFetch)

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -136,6 +138,12 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 func (s *Server) serveRevocations(_ context.Context, from caller, request *peerpb.Revocations) (*response, error) {
 	_, _, err := s.revocations.addRevocations(from.market, request.GetRevocations())
 	return &response{Record: s.getRecord(from.market)}, err
+}
+
+// IsCredentialRevoked reports whether this registry node has a copy of the credential's revocation. It reads the market's file.
+func (s *Server) IsCredentialRevoked(marketID network.Hash, id credential.ID) (bool, error) {
+	all, _, err := s.revocations.addRevocations(marketID.String(), nil)
+	return slices.Contains(Grant{revocations: all}.ListRevokedCredentials(), id), err
 }
 
 // callRegistry sends request to the registry nodes of roster, learns their records and yields the responses that count

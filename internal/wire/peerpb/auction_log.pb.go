@@ -349,7 +349,7 @@ type AuctionProposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest ballot that a leader has claimed.
 	Fence *AuctionBallot `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
-	// The probed record with the highest index and then ballot. An empty record voids the proposals of lower ballots.
+	// The probed record with the highest ballot and then index. An empty record, with index 0, voids the proposals of lower ballots.
 	Index         uint64         `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Ballot        *AuctionBallot `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Record        []byte         `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`

@@ -1,0 +1,77 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// draft is a record with what it decides. The verdicts hold once the record is final.
+type draft struct {
+	// record is nil if there is nothing to record.
+	record *auction.Record
+	// verdicts maps each command that the draft has judged to its refusal, or to nil.
+	verdicts map[*request]error
+}
+
+// buildDraft takes the commands that wait now, so the record's probe follows their arrival.
+func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
+	requests := s.commands.listWaiting()
+	if len(requests) > 0 {
+		// A deposed leader would refuse commands by an old log.
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		if err := s.Group.WaitReadIndex(ctx); err != nil {
+			return nil, err
+		}
+		if status := s.Group.GetStatus(); !status.IsLeader || status.Term != s.term {
+			return nil, fmt.Errorf("the node no longer leads in term %d", s.term)
+		}
+	}
+	round, err := s.prober.chooseRound()
+	if err != nil {
+		return nil, err
+	}
+	chain, version, sharings := s.Follower.GetChain(), s.Follower.GetConfirmedMark().RosterVersion, s.ListSharings()
+	result := &draft{verdicts: map[*request]error{}}
+	s.Auctions.View(func(state *auction.State) {
+		var next *auction.Draft
+		if next, err = state.NewDraft(chain, version, max(round, state.GetRound())); err != nil {
+			return
+		}
+		for next.AddLock() == nil {
+			continue
+		}
+		s.sharings.addFirstValid(state, next, version, sharings)
+		for _, waiting := range requests {
+			if err := next.AddCommand(waiting.command); !errors.Is(err, auction.ErrRecordFull) {
+				result.verdicts[waiting] = err
+			}
+		}
+		result.record = next.GetRecord()
+	})
+	return result, err
+}
+
+// sharingFilter verifies a sharing that the log refuses only once per record and roster version.
+type sharingFilter struct {
+	index, rosterVersion uint64
+	refused              map[network.Epoch]bool
+}
+
+func (f *sharingFilter) addFirstValid(state *auction.State, next *auction.Draft, rosterVersion uint64, sharings []network.EndorsedEpoch) {
+	if index, _ := state.GetHead(); f.refused == nil || f.index != index || f.rosterVersion != rosterVersion {
+		*f = sharingFilter{index, rosterVersion, map[network.Epoch]bool{}}
+	}
+	for _, sharing := range sharings {
+		if epoch := sharing.Record.Epoch; !f.refused[epoch] && state.FindSharing(epoch) == nil {
+			if err := next.AddSharing(sharing); err == nil || errors.Is(err, auction.ErrRecordFull) {
+				return
+			}
+			f.refused[epoch] = true
+		}
+	}
+}

@@ -1,0 +1,191 @@
+// Package sequencer makes the records of the auction log at the registry's leader. The rules are in package auction.
+//
+// A record passes five steps, each of which may be repeated:
+//
+//  1. The leader drafts it from the due locks, or one sharing, and the waiting commands.
+//  2. A registry majority signs its probe: no later round is due.
+//  3. A threshold of the keypers syncs it as the proposal.
+//  4. A registry majority signs the decision, and then a threshold of the keypers votes. The record is final.
+//  5. A registry majority syncs the final record, and its commands are acknowledged.
+//
+// Nodes sign one record per index, so two signed records of one index could split the votes and stop the log for good. Step 3 prevents that,
+// also after a restore of every registry node: it is Paxos with the keypers as acceptors (proposals.go). Raft only chooses the leader.
+package sequencer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// recordInterval separates the starts of two records, because each costs fsyncs on the disks that rounds need.
+	recordInterval = 250 * time.Millisecond
+	// stepTimeout is how long paused nodes can delay one attempt at a step.
+	stepTimeout = 4 * time.Second
+)
+
+var retryPolicy = backoff.Policy{Min: 50 * time.Millisecond, Max: 500 * time.Millisecond}
+
+// Config holds the dependencies of one registry node's sequencer.
+type Config struct {
+	node.Host
+	Key      ed25519.PrivateKey
+	Auctions *auctionlog.Log
+	Follower *registrysync.Follower
+	Keypers  *quorum.Client
+	Group    *replication.Group
+	// ReadClock returns the registry's time, and a round above which this node has ticked none.
+	ReadClock func() (now time.Time, round network.Round, ok bool)
+	// ListSharings returns the endorsed long-term epochs in ascending order, without I/O.
+	ListSharings func() []network.EndorsedEpoch
+	// RequestKey has the keypers make the first long-term key.
+	RequestKey func(context.Context) error
+	IsRevoked  func(marketID network.Hash, id credential.ID) (bool, error)
+}
+
+// sequencer is the leader's loop. Only that goroutine uses the fields that have no lock of their own.
+type sequencer struct {
+	Config
+	commands  *commandQueue
+	prober    *prober
+	proposals *proposals
+	sharings  sharingFilter
+	// term is the Raft term in which proposals holds a ballot, or 0.
+	term uint64
+	// failure is the error of the last attempt, or nil.
+	failure  atomic.Pointer[error]
+	duration prometheus.Histogram
+}
+
+// Start registers the handlers and the leader's task. It may be called only during setup.
+func Start(config Config) {
+	s := &sequencer{Config: config, commands: newCommandQueue(config), prober: newProber(config), proposals: newProposals(config)}
+	s.duration = promauto.With(config.Metrics).NewHistogram(prometheus.HistogramOpts{
+		Name: "tuvalo_auction_record_seconds", Help: "Time from the draft of an auction record until it is final, at the leader.", Buckets: registrysync.LatencyBuckets,
+	})
+	auctionlog.ServeDecisions(config.Auctions, config.Key, s.prober.checkRequest)
+	config.Mesh.HandleCall(transport.KindAuctionKeyRequest, func(ctx context.Context, _ network.Identity, _ []byte) ([]byte, error) {
+		if config.Auctions.GetIndex() > 0 {
+			return nil, nil
+		}
+		return nil, config.RequestKey(ctx)
+	})
+	config.OnStatus(func(status *tuvalov1.NodeStatus) {
+		if failure := s.failure.Load(); failure != nil {
+			status.Warnings = append(status.Warnings, "no auction can be changed or locked: "+(*failure).Error())
+		}
+	})
+	config.Go("auction sequencer", s.run)
+}
+
+func (s *sequencer) run(ctx context.Context) error {
+	for failureCount := 0; ctx.Err() == nil; {
+		start, index := time.Now(), s.Auctions.GetIndex()
+		if err := s.advanceLog(ctx); err != nil {
+			s.Log.Debug("auction record not final", "index", index+1, "error", err)
+			// Single failures are normal, such as a probe that meets a tick.
+			if failureCount > 2 {
+				s.failure.Store(&err)
+			}
+			wakeup.Sleep(ctx, retryPolicy.DrawDelay(failureCount, rand.Int64N))
+			failureCount++
+			continue
+		}
+		s.failure.Store(nil)
+		if failureCount = 0; s.Auctions.GetIndex() > index {
+			wakeup.Sleep(ctx, recordInterval-time.Since(start))
+		} else {
+			wakeup.Wait(ctx, s.commands.arrivals, recordInterval)
+		}
+	}
+	return nil
+}
+
+// advanceLog makes at most one record final.
+func (s *sequencer) advanceLog(ctx context.Context) error {
+	status := s.Group.GetStatus()
+	if !status.IsLeader {
+		s.commands.releaseAll()
+		return nil
+	}
+	if s.Auctions.GetIndex() == 0 && len(s.ListSharings()) == 0 && len(s.commands.listWaiting()) == 0 {
+		return nil
+	}
+	if s.term != status.Term {
+		if err := s.proposals.claimBallot(ctx); err != nil {
+			return err
+		}
+		s.term = status.Term
+	}
+	start := time.Now()
+	record, err := s.proposals.findUnfinished()
+	var judged *draft
+	if record == nil && err == nil {
+		if judged, err = s.buildDraft(ctx); err != nil {
+			return err
+		}
+		if record, err = s.prober.probeRecord(ctx, judged.record); err != nil {
+			return err
+		}
+	}
+	if record != nil {
+		err = s.finishRecord(ctx, record)
+	}
+	if err != nil {
+		// The next ballot finds this record, or any that another leader has put in its place.
+		s.term = 0
+		return err
+	}
+	if record != nil {
+		s.duration.Observe(time.Since(start).Seconds())
+	}
+	if judged != nil {
+		s.commands.answerAll(judged.verdicts)
+	}
+	return nil
+}
+
+// finishRecord takes a probed record through steps 3 and 4.
+func (s *sequencer) finishRecord(ctx context.Context, probed *auction.Certificate) error {
+	if err := s.proposals.propose(ctx, probed); err != nil {
+		return err
+	}
+	chain := s.Follower.GetChain()
+	record := &auction.Certificate{Record: probed.Record, ProbeVotes: probed.ProbeVotes, RegistryVersion: s.Follower.GetConfirmedMark().RosterVersion}
+	hash := record.ComputeHash(chain.ID)
+	decision := signatureRequest{transport.KindAuctionSign, record.Encode(), network.RoleRegistry, auction.ComputeDecisionDigest(hash, record.RegistryVersion)}
+	if err := decision.collect(ctx, s.Mesh, chain, voteList{record.RegistryVersion, &record.RegistryVotes}); err != nil {
+		return err
+	}
+	committees := []voteList{{record.CommitteeVersion, &record.CommitteeVotes}}
+	if record.SuccessorVersion != record.CommitteeVersion {
+		committees = append(committees, voteList{record.SuccessorVersion, &record.SuccessorVotes})
+	}
+	vote := signatureRequest{transport.KindAuctionSign, record.Encode(), network.RoleKeyper, hash}
+	if err := vote.collect(ctx, s.Mesh, chain, committees...); err != nil {
+		return err
+	}
+	return s.Auctions.Append(ctx, record)
+}
+
+var errNoClock = errors.New("the node has not sampled the clocks of a registry majority")
