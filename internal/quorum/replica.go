@@ -12,18 +12,24 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
-// Replica is a registry node's copy of a register, in one file. Readers trust those nodes, so a replica merges
+var errNotRead = errors.New("not read yet")
+
+// Replica is a registry node's copy of a register. Readers trust those nodes, so a replica merges
 // the values itself and needs no signatures. It is safe for concurrent use, and nobody may modify a value that it takes or returns.
 //
-// A damaged file counts as an empty one. A read error may pass, so an unreadable file is kept, and new values stay in memory,
+// A damaged file counts as an empty one, and so does a torn slot (slots.go), which looks the same.
+// A read error may pass, so an unreadable file is kept, and new values stay in memory,
 // until Reread succeeds or the peers have made the file dispensable.
 type Replica[T proto.Message] struct {
-	directory *datadir.Directory
-	fileName  string
-	merge     func(a, b T) T
-	synced    wakeup.Broadcast
-	// syncMutex serialises Sync.
+	merge          func(a, b T) T
+	markIncomplete func(T)
+	synced         wakeup.Broadcast
+
+	// syncMutex guards the writes to files, and compactedCount.
 	syncMutex sync.Mutex
+	files     slots
+	// compactedCount counts the changes that this process's last replacement of the file has stored.
+	compactedCount uint64
 
 	// mutex is never held during I/O.
 	mutex sync.Mutex
@@ -35,9 +41,12 @@ type Replica[T proto.Message] struct {
 	changeCount, syncedCount uint64
 }
 
-// OpenReplica reads fileName. merge is that of Config.
-func OpenReplica[T proto.Message](directory *datadir.Directory, fileName string, merge func(a, b T) T) (*Replica[T], error) {
-	r := &Replica[T]{directory: directory, fileName: fileName, merge: merge, value: newMessage[T](), readError: errors.New("not read yet")}
+// OpenReplica reads fileName. merge is that of Config. markIncomplete, which may be nil, modifies what is left of a damaged value.
+func OpenReplica[T proto.Message](directory *datadir.Directory, fileName string, merge func(a, b T) T, markIncomplete func(T)) (*Replica[T], error) {
+	r := &Replica[T]{
+		files: slots{directory: directory, fileName: fileName}, merge: merge, markIncomplete: markIncomplete,
+		value: newMessage[T](), readError: errNotRead,
+	}
 	return r, r.Reread()
 }
 
@@ -50,24 +59,30 @@ func (r *Replica[T]) Reread() error {
 	if r.GetReadError() == nil {
 		return nil
 	}
+	encodedValues, readErr := r.files.readValues()
+	if readErr != nil && !datadir.IsLost(readErr) {
+		return fmt.Errorf("load %s: %w", r.files.fileName, readErr)
+	}
 	stored := newMessage[T]()
-	data, err := r.directory.ReadFile(r.fileName)
-	if err == nil {
-		err = proto.Unmarshal(data, stored)
+	for index, encoded := range encodedValues {
+		parsed := newMessage[T]()
+		if err := proto.Unmarshal(encoded, parsed); err != nil {
+			return fmt.Errorf("load %s: %w", r.files.fileName, err)
+		} else if index > 0 {
+			parsed = r.merge(stored, parsed)
+		}
+		stored = parsed
+	}
+	if readErr != nil && r.markIncomplete != nil {
+		r.markIncomplete(stored)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch {
-	case datadir.IsUnreadable(err):
-		r.readError = err
-	case errors.Is(err, datadir.ErrCorrupt):
+	if !errors.Is(r.readError, errNotRead) {
+		stored = r.merge(stored, r.value)
+	}
+	if r.value, r.readError = stored, readErr; readErr != nil && !datadir.IsUnreadable(readErr) {
 		r.discardFile()
-	case err != nil && !errors.Is(err, datadir.ErrNotFound):
-		return fmt.Errorf("load %s: %w", r.fileName, err)
-	case r.changeCount == 0:
-		r.value, r.readError = stored, nil
-	default:
-		r.value, r.readError = r.merge(stored, r.value), nil
 	}
 	return nil
 }
@@ -120,18 +135,28 @@ func (r *Replica[T]) Merge(other T) T {
 }
 
 // Sync writes a changed value, unless the file is unreadable.
-func (r *Replica[T]) Sync() error {
+func (r *Replica[T]) Sync() error { return r.writeValue(false) }
+
+// Compact is Sync, and leaves this process's changes in a single file. Call it before the process ends.
+func (r *Replica[T]) Compact() error { return r.writeValue(true) }
+
+func (r *Replica[T]) writeValue(compacts bool) error {
 	r.syncMutex.Lock()
 	defer r.syncMutex.Unlock()
 	r.mutex.Lock()
-	value, changeCount, isDue := r.value, r.changeCount, r.readError == nil && r.changeCount > r.syncedCount
+	value, changeCount, isReadable, syncedCount := r.value, r.changeCount, r.readError == nil, r.syncedCount
 	r.mutex.Unlock()
-	if !isDue {
+	if !isReadable || changeCount == r.compactedCount || changeCount == syncedCount && !compacts {
 		return nil
 	}
 	data, err := proto.Marshal(value)
-	if err == nil {
-		err = r.directory.WriteFile(r.fileName, data)
+	if err != nil {
+		return err
+	}
+	if !compacts && r.compactedCount > 0 {
+		err = r.files.writeSlot(data)
+	} else if err = r.files.replaceFile(data); err == nil {
+		r.compactedCount = changeCount
 	}
 	if err != nil {
 		return err

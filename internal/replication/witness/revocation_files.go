@@ -57,7 +57,7 @@ func (f *revocationFiles) openReplica(market string) (*revocationReplica, error)
 	}
 	return quorum.OpenReplica(f.directory, Subdirectory+"/traders-"+market, func(a, b *peerpb.Revocations) *peerpb.Revocations {
 		return &peerpb.Revocations{Revocations: mergeRevocations(a.GetRevocations(), b.GetRevocations())}
-	})
+	}, nil)
 }
 
 // addRevocations returns all copies of market. It replaces a damaged file, which the leader's next copy makes up for.

@@ -61,7 +61,7 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	}
 	s.keyperReadFailure.Store("no answer yet")
 	var err error
-	if s.table, err = quorum.OpenReplica(runtime.Data, fileName, mergeTables); err != nil {
+	if s.table, err = quorum.OpenReplica(runtime.Data, fileName, mergeTables, markIncomplete); err != nil {
 		return nil, err
 	}
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
@@ -131,6 +131,9 @@ func mergeTables(own, other *peerpb.GenerationTable) *peerpb.GenerationTable {
 	return merged
 }
 
+// markIncomplete makes a node that may have lost its last write catch up like a wiped one.
+func markIncomplete(table *peerpb.GenerationTable) { table.HasMergedPeers = false }
+
 func (s *Server) getRecord(market string) *record { return s.table.Get().GetRecords()[market] }
 
 func (s *Server) mergeTable(other *peerpb.GenerationTable) *peerpb.GenerationTable {
@@ -144,15 +147,14 @@ func (s *Server) mergeRecord(market string, other *record) *record {
 
 // runWriter writes once more after ctx has ended, so that a shutdown keeps the last report.
 func (s *Server) runWriter(ctx context.Context) error {
-	for isRunning := true; isRunning; {
+	for {
 		select {
 		case <-s.writeDue:
 		case <-ctx.Done():
-			isRunning = false
+			return s.table.Compact()
 		}
 		if err := s.table.Sync(); err != nil {
 			return err
 		}
 	}
-	return nil
 }

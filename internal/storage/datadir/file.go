@@ -95,6 +95,17 @@ func (d *Directory) WriteFile(name string, payload []byte) error {
 	return d.SyncDirectory(path.Dir(name))
 }
 
+// OverwriteFile writes over the result of a WriteFile with a payload of the same size, durably and with one fdatasync.
+// It is not atomic: after a crash during the call, ReadFile may fail with ErrCorrupt.
+func (d *Directory) OverwriteFile(name string, payload []byte) error {
+	return d.ModifyFile(name, func(file vfs.File) error {
+		if _, err := WriteOverDamage(file, encodeEnvelope(d.checksumSeed, name, payload), 0); err != nil {
+			return err
+		}
+		return file.SyncData()
+	})
+}
+
 func (d *Directory) replaceFile(name string, data []byte) error {
 	temporaryPath := d.Join(fmt.Sprint(name, temporaryInfix, d.temporaryCount.Add(1)))
 	file, err := d.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
