@@ -15,6 +15,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [dkg-verification](dkg-verification.md) | What a keyper checks in a DKG | In part: the repair of shares, by [absent-keypers](absent-keypers.md) |
 | [absent-keypers](absent-keypers.md) | Coverage proofs against a dealer that cheats an absent keyper | |
 | [auctions-design](auctions-design.md) | Auctions that can be halted, postponed or cancelled: rules, security argument and plan | |
+| [auction-releases](auction-releases.md) | The release machine, relay and proof archive run a second time, for the locks of auctions | |
 
 ## Pairing
 

@@ -29,6 +29,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -37,22 +38,24 @@ import (
 
 // gateway holds the parts that the steps of Setup share. No other package gets a pointer to it.
 type gateway struct {
-	runtime   *node.Runtime
-	retention *replicaadmin.Setting
-	follower  *registrysync.Follower
-	auctions  *auctionlog.Log
-	releaser  *releasedriver.Releaser
-	group     *replication.Group
-	witness   *witness.Client
-	store     *segment.Store
-	history   *repair.Repairer
-	log       *bidlog.Log
-	trees     *bidtree.Cache
-	barrier   *consistency.Barrier
-	clock     *cutoff.Clock
-	anchors   *anchoring.Service
-	admitter  *admission.Admitter
-	opener    *opening.Service
+	runtime      *node.Runtime
+	retention    *replicaadmin.Setting
+	follower     *registrysync.Follower
+	auctions     *auctionlog.Log
+	releaser     *releasedriver.Releaser
+	locks        *releaseseries.Locks
+	lockReleaser *releasedriver.Releaser
+	group        *replication.Group
+	witness      *witness.Client
+	store        *segment.Store
+	history      *repair.Repairer
+	log          *bidlog.Log
+	trees        *bidtree.Cache
+	barrier      *consistency.Barrier
+	clock        *cutoff.Clock
+	anchors      *anchoring.Service
+	admitter     *admission.Admitter
+	opener       *opening.Service
 }
 
 // Setup makes nodeRuntime a gateway.
@@ -74,6 +77,10 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		return err
 	}
 	if g.releaser, err = releasedriver.New(releasedriver.NewObserverConfig(nodeRuntime, g.follower)); err != nil {
+		return err
+	}
+	g.locks = releaseseries.StartLocks(nodeRuntime.GetHost(), g.auctions, g.follower)
+	if g.lockReleaser, err = releasedriver.New(releasedriver.NewLockConfig(nodeRuntime, g.follower, g.locks)); err != nil {
 		return err
 	}
 	if err := g.openStore(); err != nil {
@@ -142,7 +149,7 @@ func (g *gateway) listRevocations() (witness.Revocations, error) {
 func (g *gateway) registerRecovery() {
 	rebuilder := &rebuild.Rebuilder{
 		Group: g.group, Log: g.log, Survivor: g.log.WithGroup(g.group), Store: g.store, History: g.history, Anchors: g.anchors,
-		Witness: g.witness, Follower: g.follower, GetRegistryTime: g.clock.GetTime, Logger: g.runtime.Log,
+		Witness: g.witness, Follower: g.follower, Locks: g.locks, GetRegistryTime: g.clock.GetTime, Logger: g.runtime.Log,
 	}
 	g.runtime.OnStatus(rebuilder.FillStatus)
 	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder, g.witness)
@@ -203,6 +210,7 @@ func (g *gateway) registerAPI() {
 		Follower: g.follower, Releaser: g.releaser, Group: g.group, Log: g.log, Trees: g.trees, Admitter: g.admitter, Opener: g.opener,
 		Anchors: g.anchors, Proofs: g.newProofSource(), Barrier: g.barrier, GetRegistryTime: g.clock.GetTime,
 	})
+	api.RegisterAuctionProofs(g.runtime, g.locks, g.newLockProofSource())
 	if !g.runtime.Config.Gateway.ServeDrand {
 		drandapi.RegisterRefusal(g.runtime.Public)
 		return

@@ -7,8 +7,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -16,21 +18,9 @@ import (
 // newProofSource starts the archive of attestations, or reads the default market's.
 func (g *gateway) newProofSource() consistency.ProofSource {
 	if !g.runtime.Chain.IsDefaultMarket() {
-		return &archive.Remote{Releases: g.releaser, Schedule: g.follower, Client: node.NewPublicClient(g.runtime.Env.Dial)}
+		return g.newRemoteProofs(g.releaser, archive.FetchRoundProofs)
 	}
-	local := archive.New(archive.Config{
-		Log: g.log, Releases: g.releaser, Schedule: g.follower,
-		IsLeader: g.group.IsLeader, IsConnected: g.runtime.Mesh.IsConnected, Logger: g.runtime.Log,
-	})
-	g.releaser.HandleAttestations(local.AddAttestations)
-	g.releaser.HandleArchiveChecks(func(ctx context.Context, round network.Round) error {
-		if err := local.CheckArchived(ctx, round); err != nil {
-			return err
-		}
-		return g.barrier.WaitAttested(ctx, round)
-	})
-	g.runtime.Go("attestation commits", local.RunCommitter)
-	g.runtime.Go("attestation pulls", local.RunPuller)
+	local := g.startArchive(g.runtime.GetHost(), g.releaser, g.log, 0)
 	promauto.With(g.runtime.Metrics).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tuvalo_gateway_queued_attestations", Help: "Attestations that wait for verification."},
 		func() float64 { return float64(local.GetQueueLength()) })
@@ -44,5 +34,37 @@ func (g *gateway) newProofSource() consistency.ProofSource {
 		return 0
 	})
 	g.runtime.Public.Handle(peerpbconnect.NewHandoverServiceHandler(archive.NewHandoverService(local, g.runtime.Env.Now), node.HandlerOptions))
-	return g.barrier.WrapProofSource(local)
+	return g.barrier.WrapProofSource(local, 0)
+}
+
+// newLockProofSource is newProofSource for the locks of auctions.
+func (g *gateway) newLockProofSource() consistency.ProofSource {
+	if !g.runtime.Chain.IsDefaultMarket() {
+		return g.newRemoteProofs(g.lockReleaser, archive.FetchLockProof)
+	}
+	local := g.startArchive(g.locks.WrapHost(g.runtime.GetHost()), g.lockReleaser, g.log.GetLockAttestations(), bidlog.LockKeyOffset)
+	return g.barrier.WrapProofSource(local, bidlog.LockKeyOffset)
+}
+
+func (g *gateway) newRemoteProofs(releaser *releasedriver.Releaser, fetch archive.FetchFunc) *archive.Remote {
+	return &archive.Remote{Releases: releaser, Rosters: g.follower, Client: node.NewPublicClient(g.runtime.Env.Dial), Fetch: fetch}
+}
+
+// startArchive collects the attestations of releaser's series in log, which adds keyOffset to their rounds.
+func (g *gateway) startArchive(host node.Host, releaser *releasedriver.Releaser, log archive.Log, keyOffset network.Round) *archive.Archive {
+	series := releaser.GetSeries()
+	local := archive.New(archive.Config{
+		Log: log, Releases: releaser, Schedule: series, Rosters: g.follower, AttestationID: series.AttestationID,
+		IsLeader: g.group.IsLeader, IsConnected: host.Mesh.IsConnected, Logger: host.Log,
+	})
+	releaser.HandleAttestations(local.AddAttestations)
+	releaser.HandleArchiveChecks(func(ctx context.Context, round network.Round) error {
+		if err := local.CheckArchived(ctx, round); err != nil {
+			return err
+		}
+		return g.barrier.WaitAttested(ctx, keyOffset+round)
+	})
+	host.Go("attestation commits", local.RunCommitter)
+	host.Go("attestation pulls", local.RunPuller)
+	return local
 }

@@ -51,6 +51,10 @@ func Setup(runtime *node.Runtime) error {
 	if err != nil {
 		return err
 	}
+	locks, err := openLockShares(runtime, source, auctions)
+	if err != nil {
+		return err
+	}
 	// No task runs before Setup returns, so the cycle can be closed here.
 	shares.secretSource, err = epochkeys.New(epochkeys.Config{
 		Host: runtime.GetHost(), Data: runtime.Data, Keys: runtime.Keys, Schedule: source, Releases: releases,
@@ -59,6 +63,7 @@ func Setup(runtime *node.Runtime) error {
 	if err != nil {
 		return err
 	}
+	locks.start(shares.secretSource)
 	scheduleChanges, secretChanges := source.Subscribe(), shares.Subscribe()
 	runtime.Go("key shares", func(ctx context.Context) error {
 		return shares.run(ctx, scheduleChanges, secretChanges, releases)

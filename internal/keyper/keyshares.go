@@ -2,18 +2,13 @@ package keyper
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
-	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -38,23 +33,13 @@ const (
 	probeTimeout = time.Second
 )
 
-// secretSource is the part of epochkeys.Manager that key shares depend on.
-type secretSource interface {
-	GetSecretShare(epoch network.Epoch) (*threshold.SecretShare, bool)
-	Subscribe() <-chan struct{}
-}
-
-// keyShares computes and saves the keyper's key shares. It implements release.Secrets.
+// keyShares keeps the key shares of the coming rounds saved.
 type keyShares struct {
-	secretSource
+	*shareStore
 	follower *registrysync.Follower
 	period   time.Duration
-	store    *keystore.KeyShareStore
 	// Every coming round up to savedThrough has its key share, so a trigger need not look at those. Only run uses it.
 	savedThrough network.Round
-	// failures carries a job's storage error to run, which stops the node with it.
-	failures                        chan error
-	computedAhead, computedOnDemand prometheus.Counter
 }
 
 func openKeyShares(runtime *node.Runtime, source *registrysync.Follower) (*keyShares, error) {
@@ -62,66 +47,12 @@ func openKeyShares(runtime *node.Runtime, source *registrysync.Follower) (*keySh
 	if err != nil {
 		return nil, err
 	}
-	for _, damage := range store.GetDamage() {
-		runtime.Log.Warn("stored key shares are damaged and will be computed again", "damage", damage)
+	k := &keyShares{shareStore: newShareStore(runtime.GetHost(), store), follower: source, period: runtime.Chain.Genesis.GetPeriod()}
+	k.readShare = func(entry *network.ScheduleEntry, round network.Round) ([]byte, error) {
+		due, _ := source.GetTrigger()
+		return store.Read(due, entry, round)
 	}
-	computed := promauto.With(runtime.Metrics).NewCounterVec(prometheus.CounterOpts{
-		Name: "tuvalo_key_shares_computed_total", Help: "Key shares computed ahead of their trigger, or on demand for an unfinished round.",
-	}, []string{"timing"})
-	return &keyShares{
-		follower: source, period: runtime.Chain.Genesis.GetPeriod(), store: store, failures: make(chan error, 1),
-		computedAhead: computed.WithLabelValues("ahead"), computedOnDemand: computed.WithLabelValues("on_demand"),
-	}, nil
-}
-
-// LoadKeyShares implements release.Secrets. Every share that it returns was read
-// from the store, which demands a verified trigger and returns only synced shares.
-func (k *keyShares) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRounds release.HashRoundsFunc) []*release.Share {
-	var err error
-	if hashRounds != nil {
-		err = k.computeShares(entries[0].Assignment.Epoch, first, len(entries), hashRounds, k.computedOnDemand)
-	}
-	due, _ := k.follower.GetTrigger()
-	shares := make([]*release.Share, len(entries))
-	for index := 0; index < len(entries) && err == nil; index++ {
-		var encoded []byte
-		if encoded, err = k.store.Read(due, entries[index], first+network.Round(index)); err == nil {
-			shares[index] = new(release.Share(encoded))
-		} else if errors.Is(err, keystore.ErrNotFound) {
-			err = nil
-		}
-	}
-	if err != nil {
-		select {
-		case k.failures <- err:
-		default:
-		}
-	}
-	return shares
-}
-
-// computeShares saves the missing key shares among count rounds from first, with
-// one fsync for each run of them. Without the secret share it does nothing.
-func (k *keyShares) computeShares(epoch network.Epoch, first network.Round, count int, hashRounds release.HashRoundsFunc, computed prometheus.Counter) error {
-	secret, found := k.GetSecretShare(epoch)
-	for round, end := first, first+network.Round(count); found && round < end; round++ {
-		runFirst := round
-		for round < end && !k.store.Has(epoch, round) {
-			round++
-		}
-		if round == runFirst {
-			continue
-		}
-		var shares [][]byte
-		for _, share := range secret.SignAll(hashRounds(runFirst, int(round-runFirst))) {
-			shares = append(shares, share[:])
-		}
-		computed.Add(float64(len(shares)))
-		if err := k.store.SaveBatch(epoch, runFirst, shares); err != nil {
-			return err
-		}
-	}
-	return nil
+	return k, nil
 }
 
 // run keeps the key shares of the coming rounds saved, and prunes the released ones.

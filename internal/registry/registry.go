@@ -22,6 +22,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releaserelay"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
@@ -136,7 +137,8 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Mesh.HandleCall(transport.KindBoardFetch, s.serveBoardFetch)
 	runtime.Mesh.HandleCall(transport.KindBoardPost, s.serveBoardPost)
 	runtime.Mesh.HandleCall(transport.KindConnectedKeypers, s.serveConnectedKeypers)
-	runtime.Mesh.HandleCall(transport.KindRelayReleases, releaserelay.NewServer(releaserelay.Fetcher{Mesh: runtime.Mesh, Schedule: source}).ServeCall)
+	releaserelay.Register(runtime.Mesh, source, releaseseries.NewRounds(source))
+	releaserelay.Register(runtime.Mesh, source, releaseseries.StartLocks(runtime.GetHost(), s.auctions, source).GetSeries())
 	runtime.Mesh.HandleConnect(s.sendBoardHead)
 	runtime.Public.Handle(tuvalov1connect.NewRosterServiceHandler(s, node.BulkHandlerOptions))
 	runtime.Admin.Handle(tuvalov1connect.NewRegistryAdminServiceHandler(s, node.HandlerOptions))

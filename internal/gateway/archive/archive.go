@@ -1,4 +1,5 @@
 // Package archive collects the keypers' attestations in the bid log and reads proofs from it.
+// A gateway has one Archive for each series of package releaseseries.
 //
 // The leader collects, and a follower only after a proof was overdue. Each verifies an attestation
 // against the release before proposing it, so the log holds only valid ones. An attestation
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -36,22 +38,40 @@ type Releases interface {
 	FetchAttestations(ctx context.Context, keyper network.Identity, first network.Round, count int) (map[network.Round]network.Attestation, error)
 }
 
-// Schedule is the part of registrysync.Follower that the archive uses.
+// Schedule is the part of releaseseries.Series that the archive uses.
 type Schedule interface {
-	GetChain() *network.Chain
 	FetchEntry(context.Context, network.Round) (*network.ScheduleEntry, error)
 	GetScheduledRange() (first, last network.Round)
+}
+
+// Rosters is the part of registrysync.Follower that the archive uses.
+type Rosters interface {
+	GetChain() *network.Chain
 	GetOldestRosterVersion() uint64
+}
+
+// Log is a bidlog.Log, or its bidlog.LockAttestations.
+type Log interface {
+	AddAttestations(context.Context, []bidlog.RoundAttestation) error
+	ReadAttestations(first network.Round, count int) ([][]network.Attestation, error)
+	WatchAttestations() <-chan struct{}
+	GetSalvagedRounds() roundset.Set
+	AdvanceCursors(context.Context, []bidlog.KeyperCursor) error
+	ReadCursor(keyper network.Identity) (network.Round, error)
+	WaitCurrent(context.Context) error
 }
 
 // Config holds an Archive's dependencies.
 type Config struct {
-	Log         *bidlog.Log
-	Releases    Releases
-	Schedule    Schedule
-	IsLeader    func() bool
-	IsConnected func(network.Identity) bool
-	Logger      *slog.Logger
+	Log      Log
+	Releases Releases
+	Schedule Schedule
+	Rosters  Rosters
+	// AttestationID is that of the series.
+	AttestationID network.Hash
+	IsLeader      func() bool
+	IsConnected   func(network.Identity) bool
+	Logger        *slog.Logger
 }
 
 type inbox = map[network.Identity]map[network.Round]network.Attestation

@@ -66,7 +66,7 @@ func startFixture(t *testing.T, releasedThrough network.Round, holds func(int, n
 
 func (f *fixture) startArchive(t *testing.T, replica *bidlogtest.Replica, isConnected func(network.Identity) bool) *Archive {
 	archive := New(Config{
-		Log: replica.Log, Releases: f, Schedule: f, Logger: slog.New(slog.DiscardHandler),
+		Log: replica.Log, Releases: f, Schedule: f, Rosters: f, AttestationID: f.Chain.ID, Logger: slog.New(slog.DiscardHandler),
 		IsLeader: func() bool { return replica == f.Leader }, IsConnected: isConnected,
 	})
 	var tasks sync.WaitGroup
@@ -238,7 +238,7 @@ func BenchmarkVerifyBacklog(b *testing.B) {
 		for _, pending := range backlog {
 			rounds = append(rounds, &pending)
 		}
-		v := &verifier{networkID: fixture.Chain.ID}
+		v := &verifier{attestationID: fixture.Chain.ID}
 		require.Len(b, v.verifyRounds(rounds, func(committee *network.Roster) int { return committee.Threshold }), 600*43)
 	}
 }

@@ -34,7 +34,7 @@ type pendingRound struct {
 
 // verifier checks the attestations of one pass over the inbox.
 type verifier struct {
-	networkID network.Hash
+	attestationID network.Hash
 	// One invalid attestation discards the rest of its sender's, which bounds the work that a lying keyper causes.
 	rejected sync.Map
 }
@@ -53,7 +53,7 @@ func (a *Archive) commitInbox(ctx context.Context, inbox map[network.Round]map[n
 		rounds = append(rounds, pending)
 	}
 	slices.Reverse(rounds)
-	v := &verifier{networkID: a.Schedule.GetChain().ID}
+	v := &verifier{attestationID: a.AttestationID}
 	if err := a.commitRounds(ctx, v, rounds, func(committee *network.Roster) int { return committee.Threshold }); err != nil {
 		return err
 	}
@@ -153,7 +153,7 @@ func (v *verifier) verifyBatch(rounds []*pendingRound, targetCount int) bool {
 			}
 		}
 	}
-	isValid := network.VerifyAttestations(v.networkID, committee, releases, attestations)
+	isValid := network.VerifyAttestations(v.attestationID, committee, releases, attestations)
 	for i, pending := range owners {
 		if !isValid[i] {
 			v.rejected.Store(committee.Keypers[attestations[i].Keyper].Identity, true)

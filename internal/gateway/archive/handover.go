@@ -35,7 +35,7 @@ func (s *HandoverService) HandOverAttestations(
 ) (*connect.Response[peerpb.HandOverAttestationsResponse], error) {
 	var reader convert.Reader
 	keyper := convert.ReadFixed[network.Identity](&reader, "keyper", request.Msg.GetKeyper())
-	chain, inbox := s.archive.Schedule.GetChain(), map[network.Round]map[network.Identity]network.Attestation{}
+	chain, inbox := s.archive.Rosters.GetChain(), map[network.Round]map[network.Identity]network.Attestation{}
 	for _, item := range request.Msg.GetAttestations() {
 		// A wait for a later release would hold up the other callers.
 		if round := network.Round(item.GetRound()); round <= s.archive.Releases.GetReleasedThrough() {

@@ -74,7 +74,7 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 		if deadline = (proofDeadline{}); limit == 0 {
 			continue
 		}
-		for chain := a.Schedule.GetChain(); rosterCount <= chain.GetLatestRoster().Version; rosterCount++ {
+		for chain := a.Rosters.GetChain(); rosterCount <= chain.GetLatestRoster().Version; rosterCount++ {
 			roster, err := chain.GetRoster(rosterCount)
 			if err != nil {
 				return err

@@ -35,8 +35,9 @@ const (
 // It verifies no signature, because every reader of a proof does. It is safe for concurrent use.
 type Remote struct {
 	Releases Releases
-	Schedule Schedule
+	Rosters  Rosters
 	Client   *http.Client
+	Fetch    FetchFunc
 
 	// callCount rotates the gateways, so that a client's retry gets past one that answers wrongly.
 	callCount atomic.Uint64
@@ -65,7 +66,7 @@ var errCallerGone = errors.New("the context of the shared request has ended")
 
 // fetchFromAny fails after it has asked each gateway of the default market, and the last one for a single proof.
 func (r *Remote) fetchFromAny(ctx context.Context, first network.Round, count int) ([]proof.Proof, error) {
-	gateways, start := r.Schedule.GetChain().GetLatestRoster().Gateways, r.callCount.Add(1)
+	gateways, start := r.Rosters.GetChain().GetLatestRoster().Gateways, r.callCount.Add(1)
 	for offset := 0; ; offset, count = offset+1, max(count/batchDivisor, 1) {
 		gateway := gateways[(start+uint64(offset))%uint64(len(gateways))]
 		proofs, err := r.fetchProofs(ctx, gateway.URL, first, count)
@@ -84,17 +85,38 @@ func (r *Remote) fetchFromAny(ctx context.Context, first network.Round, count in
 func (r *Remote) fetchProofs(ctx context.Context, url string, first network.Round, count int) ([]proof.Proof, error) {
 	ctx, cancel := context.WithTimeout(ctx, remoteTimeout)
 	defer cancel()
-	service := tuvalov1connect.NewProofServiceClient(r.Client, url,
-		protolimit.ClientOption, connect.WithReadMaxBytes(maxRemoteResponseSize))
+	encoded, err := r.Fetch(ctx, r.Client, url, first, count)
+	if err != nil {
+		return nil, err
+	}
+	var reader convert.Reader
+	proofs := convert.Map(encoded, reader.ReadProof)
+	if len(proofs) == 0 || len(proofs) > count {
+		return nil, fmt.Errorf("%d proofs, expected 1 to %d", len(proofs), count)
+	}
+	return proofs, reader.Err
+}
+
+// FetchFunc asks the gateway at url for the proofs of up to count rounds from first.
+type FetchFunc func(ctx context.Context, client *http.Client, url string, first network.Round, count int) ([]*tuvalov1.Proof, error)
+
+// FetchRoundProofs is the FetchFunc of rounds.
+func FetchRoundProofs(ctx context.Context, client *http.Client, url string, first network.Round, count int) ([]*tuvalov1.Proof, error) {
+	service := tuvalov1connect.NewProofServiceClient(client, url, protolimit.ClientOption, connect.WithReadMaxBytes(maxRemoteResponseSize))
 	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(first), Count: uint32(count), IncludeLaterAttestations: true, OmitBidSets: true}
 	response, err := service.GetProofs(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err
 	}
-	var reader convert.Reader
-	proofs := convert.Map(response.Msg.GetProofs(), reader.ReadProof)
-	if len(proofs) == 0 || len(proofs) > count {
-		return nil, fmt.Errorf("%d proofs, expected 1 to %d", len(proofs), count)
+	return response.Msg.GetProofs(), nil
+}
+
+// FetchLockProof is the FetchFunc of auction locks.
+func FetchLockProof(ctx context.Context, client *http.Client, url string, number network.Round, _ int) ([]*tuvalov1.Proof, error) {
+	service := tuvalov1connect.NewAuctionProofServiceClient(client, url, protolimit.ClientOption, connect.WithReadMaxBytes(maxRemoteResponseSize))
+	response, err := service.GetAuctionProof(ctx, connect.NewRequest(&tuvalov1.GetAuctionProofRequest{LockNumber: uint64(number)}))
+	if err != nil {
+		return nil, err
 	}
-	return proofs, reader.Err
+	return []*tuvalov1.Proof{response.Msg.GetProof()}, nil
 }

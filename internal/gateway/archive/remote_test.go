@@ -54,7 +54,7 @@ func (a *slowArchive) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func runWithRemote(t *testing.T, test func(t *testing.T, remote *Remote)) {
 	f := &fixture{Cluster: bidlogtest.NewCluster(t)}
-	synctest.Test(t, func(t *testing.T) { test(t, &Remote{Releases: f, Schedule: f}) })
+	synctest.Test(t, func(t *testing.T) { test(t, &Remote{Releases: f, Rosters: f, Fetch: FetchRoundProofs}) })
 }
 
 func TestRemoteReturnsFewerProofsThanALinkCarriesInTime(t *testing.T) {

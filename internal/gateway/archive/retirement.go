@@ -36,8 +36,8 @@ func (a *Archive) CheckArchived(ctx context.Context, round network.Round) error 
 
 // hasRetiringKeyper reports whether a keyper that the newest roster lacks has an epoch that is not erased.
 func (a *Archive) hasRetiringKeyper() bool {
-	chain := a.Schedule.GetChain()
-	oldest, err := chain.GetRoster(a.Schedule.GetOldestRosterVersion())
+	chain := a.Rosters.GetChain()
+	oldest, err := chain.GetRoster(a.Rosters.GetOldestRosterVersion())
 	return err == nil && slices.ContainsFunc(oldest.Keypers, func(member network.Member) bool {
 		_, found := chain.GetLatestRoster().FindMember(network.RoleKeyper, member.Identity)
 		return !found

@@ -10,7 +10,7 @@ const proofOverdueDelay = 8 * time.Second
 
 // IsProofOverdue reports whether the newest released round that has been due for proofOverdueDelay at now lacks its proof.
 func (a *Archive) IsProofOverdue(now time.Time) bool {
-	round := min(a.Releases.GetReleasedThrough(), a.Schedule.GetChain().Genesis.GetDueRound(now.Add(-proofOverdueDelay)))
+	round := min(a.Releases.GetReleasedThrough(), a.Rosters.GetChain().Genesis.GetDueRound(now.Add(-proofOverdueDelay)))
 	if first, _ := a.Schedule.GetScheduledRange(); first == 0 || round < first {
 		return false
 	}

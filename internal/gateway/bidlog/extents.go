@@ -77,7 +77,7 @@ func (m *Machine) startFork(batch *pebble.Batch, generation uint64, lastRound ne
 
 // appendArchive cannot tell whether the archive already holds data, so readers must skip repetitions.
 func (m *Machine) appendArchive(batch *pebble.Batch, round network.Round, recordType segment.RecordType, data []byte) error {
-	if m.progress.Format == LegacyFormat || !isStorable(round) {
+	if m.progress.Format == LegacyFormat || !isStorable(round) && !isLockKey(round) {
 		return nil
 	}
 	if err := m.store.AppendArchive(round, recordType, data); err != nil {

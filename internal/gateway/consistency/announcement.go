@@ -153,8 +153,11 @@ func (a *announcer) waitAttested(ctx context.Context, last network.Round) error 
 
 // waitForFinalProofs returns once proofs, which have been read, are final. One that was announced
 // before needs no registry, even if a late keyper has attested since, so it can be exported while the registry is down.
-func (a *announcer) waitForFinalProofs(ctx context.Context, proofs []proof.Proof) error {
-	return a.waitForAttestationVersion(ctx, slices.ContainsFunc(proofs, a.log.MayHaveChangedProof))
+func (a *announcer) waitForFinalProofs(ctx context.Context, proofs []proof.Proof, keyOffset network.Round) error {
+	return a.waitForAttestationVersion(ctx, slices.ContainsFunc(proofs, func(read proof.Proof) bool {
+		read.Release.Round += keyOffset
+		return a.log.MayHaveChangedProof(read)
+	}))
 }
 
 func (a *announcer) waitForAttestationVersion(ctx context.Context, needsRegistry bool) error {
@@ -174,6 +177,7 @@ type ProofSource interface {
 type announcedProofs struct {
 	source    ProofSource
 	announcer *announcer
+	keyOffset network.Round
 }
 
 func (p announcedProofs) WaitProofs(ctx context.Context, first network.Round, count int) ([]proof.Proof, error) {
@@ -182,7 +186,7 @@ func (p announcedProofs) WaitProofs(ctx context.Context, first network.Round, co
 	if err != nil {
 		return nil, err
 	}
-	if err := p.announcer.waitForFinalProofs(ctx, proofs); err != nil {
+	if err := p.announcer.waitForFinalProofs(ctx, proofs, p.keyOffset); err != nil {
 		return nil, err
 	}
 	if loadCount != p.announcer.log.GetLoadCount() {

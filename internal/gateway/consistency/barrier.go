@@ -90,8 +90,9 @@ func (b *Barrier) WaitAttested(ctx context.Context, last network.Round) error {
 }
 
 // WrapProofSource returns a source that serves the proofs of local, which reads this gateway's log, once they are final.
-func (b *Barrier) WrapProofSource(local ProofSource) ProofSource {
-	return announcedProofs{local, b.announcer}
+// The log holds the attestations of a proof under its round plus keyOffset.
+func (b *Barrier) WrapProofSource(local ProofSource, keyOffset network.Round) ProofSource {
+	return announcedProofs{local, b.announcer, keyOffset}
 }
 
 // GetIncompleteRounds returns the rounds that a recovery has marked, because they may lack acknowledged bids.

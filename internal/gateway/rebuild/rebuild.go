@@ -22,6 +22,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
@@ -40,6 +41,7 @@ type Rebuilder struct {
 	Anchors         *anchoring.Service
 	Witness         *witness.Client
 	Follower        *registrysync.Follower
+	Locks           *releaseseries.Locks
 	GetRegistryTime func() (time.Time, error)
 	Logger          *slog.Logger
 }

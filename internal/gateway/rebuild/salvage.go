@@ -68,7 +68,11 @@ func (r *Rebuilder) fetchUnappliedAttestations(ctx context.Context, lost roundse
 	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
 	defer cancel()
 	plan, err := r.Survivor.PlanProofRestoration(ctx, commands, rounds.Subtract(lost), func(round network.Round) (int, error) {
-		entry, err := r.Follower.FetchEntry(ctx, round)
+		fetchEntry := r.Follower.FetchEntry
+		if round > bidlog.LockKeyOffset {
+			fetchEntry, round = r.Locks.FetchEntry, round-bidlog.LockKeyOffset
+		}
+		entry, err := fetchEntry(ctx, round)
 		if err != nil {
 			return 0, err
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -24,7 +23,7 @@ const (
 // HandleArchiveChecks makes a gateway answer CheckArchived with check. It may be called only during setup.
 func (r *Releaser) HandleArchiveChecks(check func(context.Context, network.Round) error) {
 	r.config.Mesh.HandleCall(
-		transport.KindCheckArchived,
+		r.series.Kinds.CheckArchived,
 		func(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
 			round, err := r.admitArchiveCheck(from, payload)
 			if err != nil {
@@ -46,7 +45,7 @@ func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (net
 // CheckArchived returns nil if nothing up to round depends on that round's committee any more: this node holds every
 // release, and a gateway of the default market confirms that it has archived the attestations of a threshold.
 func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error {
-	first, _ := r.follower.GetScheduledRange()
+	first, _ := r.series.GetScheduledRange()
 	if missing := roundset.New(first, round).Subtract(r.store.getDurable()); len(missing) > 0 {
 		return fmt.Errorf("this node lacks the releases of %s", missing[0])
 	}
@@ -59,7 +58,7 @@ func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error
 		ctx,
 		r.config.Mesh,
 		gateways,
-		transport.KindCheckArchived,
+		r.series.Kinds.CheckArchived,
 		request,
 		registrysync.HedgeDelay,
 		func(network.Identity, []byte) error { return nil },

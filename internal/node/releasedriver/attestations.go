@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
@@ -46,7 +45,7 @@ func (r *attestationReceiver) FetchAttestations(
 		err := r.calls.callRange(
 			ctx,
 			keyper,
-			transport.KindFetchAttestations,
+			r.calls.kinds.FetchAttestations,
 			first+network.Round(offset),
 			min(count-offset, MaxAttestationBatch),
 			&response,

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -13,10 +13,9 @@ import (
 
 // attester signs a keyper's attestations. An observer's has no key, and is a member of no committee.
 type attester struct {
-	key       ed25519.PrivateKey
-	networkID network.Hash
-	follower  *registrysync.Follower
-	store     *store
+	key    ed25519.PrivateKey
+	series *releaseseries.Series
+	store  *store
 }
 
 // findOwnIndex returns the node's index in the committee of round.
@@ -24,7 +23,7 @@ func (a *attester) findOwnIndex(round network.Round) (index network.KeyperIndex,
 	if a.key == nil {
 		return 0, false, nil
 	}
-	entry, err := a.follower.GetEntry(round)
+	entry, err := a.series.GetEntry(round)
 	if err != nil {
 		return 0, false, err
 	}
@@ -59,7 +58,7 @@ func (a *attester) listAttestations(first network.Round, count int) (attestation
 			if heldAtMillis == 0 {
 				continue
 			}
-			attestation = network.Attest(a.key, index, a.networkID, &record.Release, heldAtMillis)
+			attestation = network.Attest(a.key, index, a.series.AttestationID, &record.Release, heldAtMillis)
 		}
 		item := &peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)}
 		attestations = append(attestations, item)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
@@ -29,6 +30,7 @@ var errSyncBudget = errors.New("range sync budget is exhausted")
 // rangeCalls sends and admits the calls that name a range of rounds: for releases, attestations and archive checks.
 type rangeCalls struct {
 	mesh    *transport.Mesh
+	kinds   releaseseries.Kinds
 	genesis *network.Genesis
 	metrics *metrics
 	// budgets maps a network.Identity to its *rate.Limiter.

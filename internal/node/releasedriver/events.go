@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/priority"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -13,14 +12,14 @@ func (r *Releaser) run(ctx context.Context, changes <-chan struct{}) error {
 	r.mutex.Lock()
 	r.ctx, r.running = ctx, true
 	r.mutex.Unlock()
-	r.followRegistry()
+	r.followSchedule()
 	for _, peer := range r.follower.ListPeers(network.RoleKeyper, network.RoleGateway) {
 		r.updateConnection(peer)
 	}
 	for {
 		select {
 		case <-changes:
-			r.followRegistry()
+			r.followSchedule()
 		case <-r.timer.C:
 			r.update(func(time.Time) { r.deadline = time.Time{} })
 		case <-ctx.Done():
@@ -33,14 +32,14 @@ func (r *Releaser) run(ctx context.Context, changes <-chan struct{}) error {
 	}
 }
 
-func (r *Releaser) followRegistry() {
-	due, receivedAt := r.follower.GetTrigger()
-	first, last := r.follower.GetScheduledRange()
+func (r *Releaser) followSchedule() {
+	due, receivedAt := r.series.GetDue()
+	first, last := r.series.GetScheduledRange()
 	r.update(func(time.Time) {
-		r.reports.addTrigger(due.GetRound(), receivedAt)
+		r.reports.addTrigger(due, receivedAt)
 		r.machine.HandleSchedule(first, last)
-		r.machine.HandleErasure(r.follower.GetErasure().LastRound)
-		r.machine.HandleTrigger(due.GetRound(), receivedAt)
+		r.machine.HandleErasure(r.series.GetErasedThrough())
+		r.machine.HandleTrigger(due, receivedAt)
 	})
 }
 
@@ -70,7 +69,7 @@ func (r *Releaser) update(apply func(now time.Time)) {
 	}
 	r.publish(output.Keys, output.Records)
 	for _, envelope := range output.Messages {
-		if !r.config.Mesh.Send(envelope.To, transport.KindRelease, envelope.Message.Encode()) {
+		if !r.config.Mesh.Send(envelope.To, r.series.Kinds.Release, envelope.Message.Encode()) {
 			r.metrics.droppedMessages.Inc()
 		}
 	}

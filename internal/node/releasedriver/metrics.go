@@ -101,3 +101,11 @@ func (r *Releaser) registerMetrics() {
 		}, func() float64 { return float64(count.Load()) })
 	}
 }
+
+func (r *Releaser) registerLockMetrics() {
+	factory := promauto.With(r.config.lockMetrics)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_auction_released_lock", Help: "The highest auction lock whose key the node serves."},
+		func() float64 { return float64(r.GetReleasedThrough()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_auction_release_lag_locks", Help: "Due auction locks above the released one."},
+		func() float64 { return float64(r.GetStatus().LagRounds) })
+}

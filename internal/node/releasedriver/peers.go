@@ -59,6 +59,7 @@ func (r *Releaser) receiveMessage(from network.Identity, payload []byte) {
 	}
 	r.update(func(now time.Time) { r.machine.HandleMessage(now, from, message) })
 	for _, share := range message.Shares {
+		r.series.ReportPeerRound(from, share.Round)
 		r.reports.addArrival(share.Round, from, Arrival(1)<<share.Stage)
 	}
 }

@@ -19,7 +19,7 @@ const (
 )
 
 func (r *Releaser) getRelay() releaserelay.Fetcher {
-	return releaserelay.Fetcher{Mesh: r.config.Mesh, Schedule: r.follower}
+	return releaserelay.Fetcher{Mesh: r.config.Mesh, Peers: r.follower, Series: r.series}
 }
 
 // registerRelay makes a gateway fetch through the registry what its own peers do not deliver.

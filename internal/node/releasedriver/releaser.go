@@ -1,6 +1,6 @@
 // Package releasedriver drives the release machine with real I/O, in keypers and, as
 // an observer, in gateways. It owns the round log, range sync, the delivery of
-// attestations and RoundService.
+// attestations and RoundService. A node has one Releaser for each series of package releaseseries.
 //
 // Invariants:
 //   - The machine runs under one mutex, on the goroutine that delivers an event.
@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -32,6 +32,7 @@ import (
 type Releaser struct {
 	config   Config
 	follower *registrysync.Follower
+	series   *releaseseries.Series
 	backend  *release.CurveBackend
 	store    *store
 	metrics  *metrics
@@ -58,7 +59,7 @@ type Releaser struct {
 
 // New opens the node's logs and registers its handlers and tasks.
 func New(config Config) (*Releaser, error) {
-	source := config.Follower
+	source, series := config.Follower, config.Series
 	releases, loggedShares, err := openStore(config)
 	if err != nil {
 		return nil, err
@@ -67,13 +68,14 @@ func New(config Config) (*Releaser, error) {
 		store:    releases,
 		config:   config,
 		follower: source,
-		backend:  release.NewCurveBackend(config.Chain, config.Secrets),
+		series:   series,
+		backend:  release.NewCurveBackend(series.Domain, config.Secrets),
 		timer:    time.NewTimer(time.Hour),
 	}
 	r.machine = release.New(release.Config{
 		Self: config.Self, Genesis: config.Chain.Genesis, Backend: r.backend, Held: r.store.getDurable(),
 		GetEntry: func(round network.Round) *network.ScheduleEntry {
-			entry, _ := source.GetEntry(round) // The machine asks again for a missing entry.
+			entry, _ := series.GetEntry(round) // The machine asks again for a missing entry.
 			return entry
 		},
 		IsGateway: func(node network.Identity) bool {
@@ -84,9 +86,10 @@ func New(config Config) (*Releaser, error) {
 		// Jobs that share a core would undo the machine's order, which puts first what other nodes wait for.
 		WorkerCount: runtime.GOMAXPROCS(0),
 		Seed:        rand.Uint64(),
+		IsLocks:     series.IsLocks,
 	})
-	r.machine.HandleSchedule(source.GetScheduledRange())
-	r.machine.HandleErasure(source.GetErasure().LastRound)
+	r.machine.HandleSchedule(series.GetScheduledRange())
+	r.machine.HandleErasure(series.GetErasedThrough())
 	for _, share := range loggedShares {
 		r.machine.HandleLoggedShare(share)
 	}
@@ -99,32 +102,44 @@ func New(config Config) (*Releaser, error) {
 		},
 	)
 
-	source.SetReleaseSource(r.GetReleasedThrough)
-	config.Mesh.Handle(transport.KindRelease, r.receiveMessage)
+	config.Mesh.Handle(series.Kinds.Release, r.receiveMessage)
 	config.Mesh.HandleConnect(r.updateConnection)
 	config.Mesh.HandleDisconnect(r.updateConnection)
 	r.registerMetrics()
-	r.calls = &rangeCalls{mesh: config.Mesh, genesis: config.Chain.Genesis, metrics: r.metrics}
+	r.calls = &rangeCalls{mesh: config.Mesh, kinds: series.Kinds, genesis: config.Chain.Genesis, metrics: r.metrics}
 	r.attestationReceiver = attestationReceiver{calls: r.calls, reports: &r.reports}
 	r.writer = &writer{
 		store: releases, log: config.Log, metrics: r.metrics, getReleasedThrough: r.GetReleasedThrough, getCommitDelay: config.GetCommitDelay,
-		attester: &attester{key: config.AttestationKey, networkID: config.Chain.ID, follower: source, store: releases},
+		attester: &attester{key: config.AttestationKey, series: series, store: releases},
 	}
 	if config.Role == network.RoleKeyper {
-		config.Mesh.PaceDials(r.isNetworkReleasing)
 		r.registerAttestations()
 	} else {
-		config.Mesh.Handle(transport.KindAttestations, r.receiveAttestations)
+		config.Mesh.Handle(series.Kinds.Attestations, r.receiveAttestations)
 		r.registerRelay()
 	}
 	r.registerSync()
-	r.registerService()
-	config.OnStatus(r.fillStatus)
-	changes := source.Subscribe()
+	if series.IsLocks {
+		r.registerLockMetrics()
+	} else {
+		r.registerRoundDuties()
+	}
+	changes := series.Subscribe()
 	config.Go("release", func(ctx context.Context) error { return r.run(ctx, changes) })
 	config.Go("round log writer", r.writer.run)
 	config.Go("round log scrubber", r.runScrubber)
 	return r, nil
+}
+
+// registerRoundDuties adds what has no counterpart for locks.
+func (r *Releaser) registerRoundDuties() {
+	r.follower.SetReleaseSource(r.GetReleasedThrough)
+	r.registerService()
+	r.config.OnStatus(r.fillStatus)
+	if r.config.Role == network.RoleKeyper {
+		r.config.Mesh.PaceDials(r.isNetworkReleasing)
+		registerHandover(r.config, r.writer.attester)
+	}
 }
 
 // registerAttestations makes a keyper date its releases, and push and serve its attestations.
@@ -137,10 +152,9 @@ func (r *Releaser) registerAttestations() {
 	}}
 	clock.queryClocks = func(ctx context.Context) (time.Time, bool) { return r.follower.QueryClocks(ctx).GetUpperBound() }
 	config.Go("release timestamps", clock.run)
-	r.writer.sender = &attestationSender{mesh: config.Mesh, follower: r.follower, encode: encode, wake: make(chan struct{}, 1)}
+	r.writer.sender = &attestationSender{mesh: config.Mesh, kind: r.series.Kinds.Attestations, follower: r.follower, encode: encode, wake: make(chan struct{}, 1)}
 	config.Go("attestation pusher", r.writer.sender.run)
-	registerHandover(config, r.writer.attester)
-	config.Mesh.HandleCall(transport.KindFetchAttestations, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+	config.Mesh.HandleCall(r.series.Kinds.FetchAttestations, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
 		first, count, err := r.calls.admitRangeRequest(from, payload, MaxAttestationBatch)
 		if err != nil {
 			return nil, err

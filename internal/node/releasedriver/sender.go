@@ -22,6 +22,7 @@ const (
 // attestationSender pushes a keyper's saved attestations to the gateways.
 type attestationSender struct {
 	mesh     *transport.Mesh
+	kind     transport.Kind
 	follower *registrysync.Follower
 	encode   func(first network.Round, count int) ([]byte, error)
 	wake     chan struct{}
@@ -88,7 +89,7 @@ func (s *attestationSender) run(ctx context.Context) error {
 						return err
 					}
 				}
-				if s.mesh.Send(gateway.Identity, transport.KindAttestations, payloads[span]) {
+				if s.mesh.Send(gateway.Identity, s.kind, payloads[span]) {
 					rounds = rounds.Subtract(roundset.New(span.First, span.Last))
 				}
 			}

@@ -57,7 +57,11 @@ func openStore(config Config) (s *store, loggedShares []release.LoggedShare, err
 	s = &store{
 		wake: make(chan struct{}, 1), needsTimestamp: make(chan struct{}, 1), unsaved: map[network.Round]roundlog.Record{},
 	}
-	if s.rounds, err = roundlog.Open(config.Data); err != nil {
+	openRounds, openShares := roundlog.Open, sharelog.Open
+	if config.Series.IsLocks {
+		openRounds, openShares = roundlog.OpenLocks, sharelog.OpenLocks
+	}
+	if s.rounds, err = openRounds(config.Data); err != nil {
 		return nil, nil, err
 	}
 	config.OnClose(s.rounds.Close)
@@ -67,7 +71,7 @@ func openStore(config Config) (s *store, loggedShares []release.LoggedShare, err
 	}
 	config.LogDamage("a round log header is damaged and was rewritten", s.rounds.GetRecovery().Headers...)
 	var entries []sharelog.Entry
-	if s.shares, entries, err = sharelog.Open(config.Data); err != nil {
+	if s.shares, entries, err = openShares(config.Data); err != nil {
 		return nil, nil, err
 	}
 	config.OnClose(s.shares.Close)

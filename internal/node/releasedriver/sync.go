@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/rangesync"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -20,8 +19,8 @@ const (
 )
 
 func (r *Releaser) registerSync() {
-	r.config.Mesh.HandleCall(transport.KindFetchReleases, r.serveReleases)
-	r.config.Mesh.HandleCall(transport.KindRelayReleases, r.serveReleases)
+	r.config.Mesh.HandleCall(r.series.Kinds.FetchReleases, r.serveReleases)
+	r.config.Mesh.HandleCall(r.series.Kinds.RelayReleases, r.serveReleases)
 }
 
 func (r *Releaser) serveReleases(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
@@ -56,7 +55,7 @@ func (r *Releaser) fetchReleases(ctx context.Context, request rangesync.Request)
 	defer cancel()
 	// The machine can verify a release only with its schedule entry at hand.
 	for round := request.First; round <= request.Last; {
-		entry, err := r.follower.FetchEntry(ctx, round)
+		entry, err := r.series.FetchEntry(ctx, round)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +66,7 @@ func (r *Releaser) fetchReleases(ctx context.Context, request rangesync.Request)
 	if err := r.calls.callRange(
 		ctx,
 		request.Peer,
-		transport.KindFetchReleases,
+		r.series.Kinds.FetchReleases,
 		request.First,
 		int(request.Count()),
 		&response,

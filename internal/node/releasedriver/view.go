@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -50,6 +51,9 @@ func (r *Releaser) publish(keys []release.RoundKey, records []release.Record) {
 	}
 }
 
+// GetSeries returns what the Releaser releases.
+func (r *Releaser) GetSeries() *releaseseries.Series { return r.series }
+
 // GetReleasedThrough returns the highest round that the node serves. The network
 // has released every round up to it, but the node may still be fetching some.
 func (r *Releaser) GetReleasedThrough() network.Round { return r.view.Load().releasedThrough }
@@ -57,8 +61,8 @@ func (r *Releaser) GetReleasedThrough() network.Round { return r.view.Load().rel
 // GetDurableThrough returns the round up to which every release since the erased epochs is synced in the round log, or 0.
 // A release of an erased epoch cannot be made again, so its loss must not hold up later erasures.
 func (r *Releaser) GetDurableThrough() network.Round {
-	first, _ := r.follower.GetScheduledRange()
-	first = max(first, r.follower.GetErasure().LastRound+1)
+	first, _ := r.series.GetScheduledRange()
+	first = max(first, r.series.GetErasedThrough()+1)
 	if durable := r.store.getDurable(); durable.Contains(first) {
 		return durable.Intersect(roundset.New(first, roundset.MaxRound))[0].Last
 	}
@@ -92,7 +96,7 @@ func (r *Releaser) waitKey(ctx context.Context, round network.Round) (network.G2
 		select {
 		case <-current.replaced:
 		case <-ctx.Done():
-			return network.G2{}, fmt.Errorf("wait for the key of round %d: %w", round, ctx.Err())
+			return network.G2{}, fmt.Errorf("wait for the key of %s %d: %w", r.series.GetUnit(), round, ctx.Err())
 		}
 	}
 }
@@ -119,7 +123,7 @@ func (r *Releaser) waitReleases(ctx context.Context, first network.Round, maxCou
 		select {
 		case <-current.releasesChanged:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("wait for round %d: %w", first, ctx.Err())
+			return nil, fmt.Errorf("wait for %s %d: %w", r.series.GetUnit(), first, ctx.Err())
 		}
 	}
 }

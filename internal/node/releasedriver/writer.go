@@ -90,7 +90,7 @@ func (w *writer) saveRecords(waitsForTimestamp bool) error {
 			record.Attestation = network.Attest(
 				w.attester.key,
 				keyper,
-				w.attester.networkID,
+				w.attester.series.AttestationID,
 				&record.Release,
 				record.HeldAtMillis,
 			).Signature

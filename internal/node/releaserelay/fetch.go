@@ -16,13 +16,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/rangesync"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 const (
@@ -43,17 +43,16 @@ type Mesh interface {
 	IsConnected(network.Identity) bool
 }
 
-// Schedule is a registrysync.Follower, or its substitute in a test.
-type Schedule interface {
-	GetChain() *network.Chain
-	FetchEntry(context.Context, network.Round) (*network.ScheduleEntry, error)
+// Peers is a registrysync.Follower, or its substitute in a test.
+type Peers interface {
 	ListPeers(...network.Role) []network.Identity
 }
 
 // Fetcher obtains verified releases from a node's peers.
 type Fetcher struct {
-	Mesh     Mesh
-	Schedule Schedule
+	Mesh   Mesh
+	Peers  Peers
+	Series *releaseseries.Series
 }
 
 // FetchFromRegistry returns up to BatchSize consecutive releases from first, or none.
@@ -64,7 +63,7 @@ func (f Fetcher) FetchFromRegistry(ctx context.Context, first network.Round) []n
 }
 
 func (f Fetcher) shuffleConnectedPeers(roles ...network.Role) []network.Identity {
-	peers := slices.DeleteFunc(f.Schedule.ListPeers(roles...), func(peer network.Identity) bool { return !f.Mesh.IsConnected(peer) })
+	peers := slices.DeleteFunc(f.Peers.ListPeers(roles...), func(peer network.Identity) bool { return !f.Mesh.IsConnected(peer) })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	return peers
 }
@@ -87,7 +86,7 @@ func (f Fetcher) callPeer(ctx context.Context, peer network.Identity, first netw
 	if err != nil {
 		return nil, err
 	}
-	payload, err := f.Mesh.Call(ctx, peer, transport.KindRelayReleases, request)
+	payload, err := f.Mesh.Call(ctx, peer, f.Series.Kinds.RelayReleases, request)
 	if err != nil {
 		return nil, err
 	}
@@ -111,12 +110,12 @@ func (f Fetcher) VerifyReleases(ctx context.Context, releases []network.Release)
 		}
 	}
 	for len(releases) > 0 {
-		entry, err := f.Schedule.FetchEntry(ctx, releases[0].Round)
+		entry, err := f.Series.FetchEntry(ctx, releases[0].Round)
 		if err != nil {
 			return err
 		}
 		count := min(network.Round(len(releases)), entry.Assignment.LastRound+1-releases[0].Round)
-		if err := proof.VerifyReleases(f.Schedule.GetChain(), entry, releases[:count]); err != nil {
+		if err := f.Series.Domain.VerifyReleases(entry, releases[:count]); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 		releases = releases[count:]

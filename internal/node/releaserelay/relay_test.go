@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -26,6 +28,7 @@ type keyperAnswer struct {
 // mockPeers has the keypers of answers, one registry node that runs server, and two silent ones.
 type mockPeers struct {
 	*networktest.Network
+	releaseseries.Schedule
 	answers   []keyperAnswer
 	server    *Server
 	callCount atomic.Int32
@@ -33,15 +36,22 @@ type mockPeers struct {
 
 func newMockPeers(t *testing.T) *mockPeers {
 	m := &mockPeers{Network: networktest.New(t, networktest.Options{EpochRounds: 5})}
-	m.server = NewServer(Fetcher{m, m})
+	m.server = NewServer(m.getFetcher())
 	return m
 }
 
 func (m *mockPeers) IsConnected(network.Identity) bool { return true }
-func (m *mockPeers) GetChain() *network.Chain          { return m.Chain }
+
+func (m *mockPeers) GetEntry(round network.Round) (*network.ScheduleEntry, error) {
+	return m.Network.GetEntry(round), nil
+}
+
+func (m *mockPeers) getFetcher() Fetcher {
+	return Fetcher{m, m, &releaseseries.Series{Schedule: m, Domain: threshold.NewRoundDomain(m.Chain)}}
+}
 
 func (m *mockPeers) FetchEntry(_ context.Context, round network.Round) (*network.ScheduleEntry, error) {
-	return m.GetEntry(round), nil
+	return m.GetEntry(round)
 }
 
 func (m *mockPeers) ListPeers(roles ...network.Role) []network.Identity {
@@ -76,7 +86,7 @@ func TestRelayPassesSilentRegistryNodesAndFasterLiars(t *testing.T) {
 		{time.Millisecond, expected[1:]},
 		{300 * time.Millisecond, expected},
 	}
-	synctest.Test(t, func(t *testing.T) { require.Equal(t, expected, Fetcher{m, m}.FetchFromRegistry(t.Context(), 4)) })
+	synctest.Test(t, func(t *testing.T) { require.Equal(t, expected, m.getFetcher().FetchFromRegistry(t.Context(), 4)) })
 }
 
 func TestGatewaysShareLookupsAndEachHasABudget(t *testing.T) {

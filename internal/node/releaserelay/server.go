@@ -11,6 +11,8 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
@@ -49,7 +51,12 @@ func NewServer(fetcher Fetcher) *Server {
 	return &Server{fetcher: fetcher, lookups: map[network.Round]lookup{}, budgets: map[network.Identity]*rate.Limiter{}}
 }
 
-// ServeCall handles transport.KindRelayReleases.
+// Register makes a registry node relay the releases of series.
+func Register(mesh *transport.Mesh, peers Peers, series *releaseseries.Series) {
+	mesh.HandleCall(series.Kinds.RelayReleases, NewServer(Fetcher{mesh, peers, series}).ServeCall)
+}
+
+// ServeCall handles the kind RelayReleases of the series.
 func (s *Server) ServeCall(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
 	var request peerpb.RoundRangeRequest
 	if err := protolimit.Unmarshal(payload, &request); err != nil {

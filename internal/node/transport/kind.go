@@ -165,6 +165,16 @@ const (
 	KindRelayReleases
 )
 
+// The same six for the releases of auction locks.
+const (
+	KindLockRelease Kind = 180 + iota
+	KindFetchLockReleases
+	KindLockAttestations
+	KindFetchLockAttestations
+	KindCheckLocksArchived
+	KindRelayLockReleases
+)
+
 // KindVoterReport names the removed gateways that still vote.
 const KindVoterReport Kind = 107
 
@@ -290,6 +300,13 @@ var kindSpecs = [256]kindSpec{
 	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 4},
 	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 4},
 	KindRelayReleases:     {"relay releases", Bulk, replicas, 64, 5},
+
+	KindLockRelease:           {"lock release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10, 5},
+	KindFetchLockReleases:     {"fetch lock releases", Bulk, []network.Role{network.RoleKeyper, network.RoleGateway}, 64, 5},
+	KindLockAttestations:      {"lock attestations", Bulk, keypers, 64 << 10, 5},
+	KindFetchLockAttestations: {"fetch lock attestations", Bulk, gateways, 64, 5},
+	KindCheckLocksArchived:    {"check locks archived", Bulk, keypers, 64, 5},
+	KindRelayLockReleases:     {"relay lock releases", Bulk, replicas, 64, 5},
 
 	KindVoterReport:          {"voter report", Live, gateways, 16 << 10, 4},
 	KindFetchRetiredGateways: {"fetch retired gateways", Bulk, gateways, 8, 5},

@@ -35,4 +35,6 @@
 //	D(auction-record; N, header, each such digest)   the record's hash, signed by keypers
 //	D(auction-probe; hash)                           signed by a registry node that has ticked no round after the record's
 //	D(auction-decision; hash, registry's version)    signed by a registry node, for one record per index
+//	D(auction-release; N, lock*, key)                has the threshold signature of a release; lock is the operation without its kind
+//	D(auction-attestation; N)                        replaces N in the attestations of a release
 package auction

@@ -85,7 +85,7 @@ func (m *Machine) findUnfinished(candidates roundset.Set) (unfinished roundset.S
 			break
 		}
 		committee, first := m.getCommittee(entry), entry.Assignment.FirstRound
-		if candidates[0].First < first {
+		if candidates[0].First < first && !m.config.IsLocks {
 			first = m.findFirstRound(entry)
 		}
 		span := candidates.Intersect(roundset.New(first, roundset.MaxRound))

@@ -34,15 +34,15 @@ type CurveBackend struct {
 	Counts OperationCounts
 
 	secrets    Secrets
-	chain      *network.Chain
+	domain     threshold.Domain
 	mutex      sync.Mutex
 	committees map[network.Hash]func() (*threshold.Committee, error)
 }
 
 // NewCurveBackend returns the backend of a node. secrets is nil for a node that
 // is never a committee member.
-func NewCurveBackend(chain *network.Chain, secrets Secrets) *CurveBackend {
-	return &CurveBackend{secrets: secrets, chain: chain, committees: map[network.Hash]func() (*threshold.Committee, error){}}
+func NewCurveBackend(domain threshold.Domain, secrets Secrets) *CurveBackend {
+	return &CurveBackend{secrets: secrets, domain: domain, committees: map[network.Hash]func() (*threshold.Committee, error){}}
 }
 
 // curveStatement defers hashing and parsing to the first job that needs them.
@@ -69,13 +69,7 @@ func (b *CurveBackend) NewStatement(epoch *network.VerifiedEpoch, round network.
 		getCommittee = sync.OnceValues(func() (*threshold.Committee, error) { return threshold.NewCommittee(epoch) })
 		b.committees[epoch.Hash] = getCommittee
 	}
-	statement := &curveStatement{backend: b, epoch: epoch.Record.Epoch, getCommittee: getCommittee}
-	if key == nil {
-		statement.preimage = threshold.NewRoundPreimage(round)
-	} else {
-		statement.preimage = threshold.NewReleasePreimage(b.chain.ComputeReleaseDigest(epoch.Record.Epoch, round, *key))
-	}
-	return statement
+	return &curveStatement{backend: b, epoch: epoch.Record.Epoch, preimage: b.domain(epoch.Record.Epoch, round, key), getCommittee: getCommittee}
 }
 
 // hashStatements returns the message of each statement. It hashes the missing ones in one batch.

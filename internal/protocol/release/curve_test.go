@@ -25,7 +25,7 @@ func signRound(epoch *networktest.Epoch, round network.Round) (indexes []network
 
 func TestCurveBackendAcceptsOnlyRightValues(t *testing.T) {
 	fixture := networktest.New(t, networktest.Options{})
-	epoch, backend := fixture.GetEpoch(1), release.NewCurveBackend(fixture.Chain, nil)
+	epoch, backend := fixture.GetEpoch(1), release.NewCurveBackend(threshold.NewRoundDomain(fixture.Chain), nil)
 	expected, other := epoch.ComputeRelease(7), epoch.ComputeRelease(8)
 	statements := []release.Statement{backend.NewStatement(epoch.Verified, 7, nil), backend.NewStatement(epoch.Verified, 7, &expected.Key)}
 	indexes, shares := signRound(epoch, 7)
@@ -72,7 +72,7 @@ func saveShares(epoch *networktest.Epoch, roundCount int) (saved savedShares, ke
 
 // verifyAfterLoad verifies keys on a new backend that has loaded saved.
 func verifyAfterLoad(chain *network.Chain, epoch *networktest.Epoch, saved savedShares, keys []network.G2) (isValid bool, hashCount uint64) {
-	backend := release.NewCurveBackend(chain, saved)
+	backend := release.NewCurveBackend(threshold.NewRoundDomain(chain), saved)
 	statements := make([]release.Statement, len(keys))
 	for index := range statements {
 		statements[index] = backend.NewStatement(epoch.Verified, network.Round(index+1), nil)
@@ -125,7 +125,7 @@ func BenchmarkVerifyKeys(b *testing.B) {
 // BenchmarkOperations times the terms of the roofline at 43 of 64.
 func BenchmarkOperations(b *testing.B) {
 	fixture := networktest.New(b, networktest.Options{Keypers: 64})
-	epoch, backend := fixture.GetEpoch(1), release.NewCurveBackend(fixture.Chain, nil)
+	epoch, backend := fixture.GetEpoch(1), release.NewCurveBackend(threshold.NewRoundDomain(fixture.Chain), nil)
 	indexes, shares := signRound(epoch, 1)
 	var statements []release.Statement
 	var keys []network.G2

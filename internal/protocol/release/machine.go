@@ -42,6 +42,8 @@ const (
 	// maxLiveStep is the largest advance of the trigger that counts as live
 	// operation. After a larger one, the rounds may be finished elsewhere.
 	maxLiveStep = 4
+	// lockWindow replaces both headWindow and maxLiveStep for locks, of which 100 can share a trigger.
+	lockWindow = 256
 	// A message waits for a pass over a large backlog for up to flushDelayPerRound times its size, or minFlushDelay.
 	// A pass takes about 0.5 µs a round, so that limits passes to a twentieth of a core.
 	minFlushDelay      = 5 * time.Millisecond
@@ -65,6 +67,9 @@ type Config struct {
 	WorkerCount int
 	// Seed determines the jitter and the choice of sync peers.
 	Seed uint64
+	// IsLocks is set if the rounds are the numbers of auction locks. Many of those fall due at once,
+	// days may pass between two, and a later one may have an earlier committee.
+	IsLocks bool
 }
 
 // Envelope is a message with its destination.
@@ -107,6 +112,8 @@ type Machine struct {
 	config Config
 	random *rand.Rand
 	output Output
+	// headWindow and maxLiveStep are the constants of those names, or lockWindow.
+	headWindow, maxLiveStep network.Round
 	// hasUrgentEvent is set if a job has ended since flushedAt.
 	hasUrgentEvent bool
 	flushedAt      time.Time
@@ -142,8 +149,10 @@ type Machine struct {
 // New returns a machine that knows no trigger, schedule or peer yet.
 func New(config Config) *Machine {
 	random := rand.New(rand.NewPCG(config.Seed, 0))
-	return &Machine{
+	m := &Machine{
 		config:          config,
+		headWindow:      headWindow,
+		maxLiveStep:     maxLiveStep,
 		random:          random,
 		committees:      map[uint64]*committee{},
 		held:            config.Held,
@@ -152,6 +161,10 @@ func New(config Config) *Machine {
 		distance:        distance{remainingNearRounds: initialNearRounds},
 		sync:            syncState{syncer: rangesync.NewSyncer(random)},
 	}
+	if config.IsLocks {
+		m.headWindow, m.maxLiveStep = lockWindow, lockWindow
+	}
+	return m
 }
 
 // HandleSchedule sets the scheduled rounds. The driver also calls it when
@@ -159,6 +172,10 @@ func New(config Config) *Machine {
 func (m *Machine) HandleSchedule(first, last network.Round) {
 	if scheduled := roundset.New(first, last); m.missedEntry || !slices.Equal(scheduled, m.scheduled) {
 		m.scheduled, m.missedEntry = scheduled, false
+		if m.config.IsLocks {
+			// A lock that is already due must not wait for the peers to be heard again.
+			m.heartbeatAt = time.Time{}
+		}
 		m.advanceReleasedThrough()
 		m.requestScan()
 		m.answerDeferredRequests()
@@ -193,7 +210,7 @@ func (m *Machine) HandleTrigger(round network.Round, receivedAt time.Time) {
 	m.alignHeartbeats(previous)
 	m.evictRounds()
 	m.logStalledRounds(receivedAt)
-	for live := previous + 1; live <= round && round-previous <= maxLiveStep; live++ {
+	for live := previous + 1; live <= round && round-previous <= m.maxLiveStep; live++ {
 		if state := m.createRound(live); state != nil {
 			state.live = true
 			state.activate(receivedAt, receivedAt.Add(m.getFirstRetransmitDelay()))

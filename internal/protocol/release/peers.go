@@ -204,6 +204,12 @@ func (m *Machine) getHeartbeatInterval(target *peer) time.Duration {
 	return heartbeatInterval
 }
 
+// needsHeartbeats is false once both nodes hold every lock. They then count each other
+// as down, until either learns of another lock: a node answers the first message of a peer at once.
+func (m *Machine) needsHeartbeats(target *peer) bool {
+	return !m.config.IsLocks || len(m.scheduled.Subtract(m.held)) > 0 || target.live && len(m.scheduled.Subtract(target.advertised)) > 0
+}
+
 // flushHeartbeats expires silent peers and addresses those that are due a message.
 func (m *Machine) flushHeartbeats(now time.Time) {
 	if !m.isDue(now, m.heartbeatAt) {
@@ -214,7 +220,7 @@ func (m *Machine) flushHeartbeats(now time.Time) {
 			m.markDown(target)
 		}
 		// A peer that gets every round's shares needs no heartbeat.
-		if target.connected && now.Sub(target.sentAt) >= m.getHeartbeatInterval(target)-heartbeatInterval/4 {
+		if target.connected && m.needsHeartbeats(target) && now.Sub(target.sentAt) >= m.getHeartbeatInterval(target)-heartbeatInterval/4 {
 			target.getOutbox()
 		}
 	}

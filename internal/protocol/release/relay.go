@@ -40,7 +40,7 @@ func (m *Machine) subscribeAhead(round network.Round) {
 		return
 	}
 	period := m.config.Genesis.GetPeriod()
-	state := m.createRound(round + min(1+network.Round(subscriptionLead/period), headWindow/2))
+	state := m.createRound(round + min(1+network.Round(subscriptionLead/period), m.headWindow/2))
 	if state == nil || !state.committee.isMember || state.subscribed {
 		return
 	}

@@ -87,7 +87,7 @@ func (m *Machine) repeatLostItems(member *peer) {
 // finished round it sends the release, or only its ranges if the round is old.
 func (m *Machine) answerRequest(requester *peer, request ShareRequest) {
 	if m.held.Contains(request.Round) {
-		if request.Round > m.trigger+headWindow {
+		if request.Round > m.trigger+m.headWindow {
 			return
 		}
 		outbox, release := requester.getOutbox(), &m.recent[request.Round%backlogWindow]
@@ -121,7 +121,7 @@ func (m *Machine) answerRequest(requester *peer, request ShareRequest) {
 // lacksEntry reports whether round is unfinished and may be due, but the node has no
 // schedule entry for it yet. A returning keyper is asked for a backlog in that state.
 func (m *Machine) lacksEntry(round network.Round) bool {
-	if _, found := m.findRound(round); found || round <= m.erasedThrough || (m.trigger > 0 && round > m.trigger+headWindow) {
+	if _, found := m.findRound(round); found || round <= m.erasedThrough || (m.trigger > 0 && round > m.trigger+m.headWindow) {
 		return false
 	}
 	return round > m.scheduled.GetHighest() || (m.scheduled.Contains(round) && m.getEntry(round) == nil)

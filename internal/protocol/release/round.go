@@ -190,7 +190,7 @@ func (m *Machine) admitRound(round network.Round) *roundState {
 	}
 	// The peers ask a starting node for a whole backlog as soon as they hear from
 	// it, which may be before its first trigger.
-	isTooEarly, isInHead := m.trigger > 0 && round > m.trigger+headWindow, round+headWindow > m.trigger && round <= m.trigger+headWindow
+	isTooEarly, isInHead := m.trigger > 0 && round > m.trigger+m.headWindow, round+m.headWindow > m.trigger && round <= m.trigger+m.headWindow
 	if isTooEarly || (!isInHead && len(m.rounds) >= backlogWindow) {
 		return nil
 	}
@@ -203,8 +203,8 @@ func (m *Machine) admitRound(round network.Round) *roundState {
 func (m *Machine) evictRounds() {
 	keptCount := 0
 	m.rounds = slices.DeleteFunc(m.rounds, func(state *roundState) bool {
-		if state.confirmed || state.round+headWindow > m.trigger {
-			state.finished = state.round > m.trigger+headWindow
+		if state.confirmed || state.round+m.headWindow > m.trigger {
+			state.finished = state.round > m.trigger+m.headWindow
 			return state.finished
 		}
 		keptCount++

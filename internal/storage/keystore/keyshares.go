@@ -10,6 +10,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/framelog"
@@ -17,9 +18,10 @@ import (
 )
 
 const (
-	keyShareSubdirectory = "key-shares"
-	keyShareDomain       = "tuvalo/stored-key-share/v1"
-	sealedHeaderSize     = 10
+	keyShareSubdirectory  = "key-shares"
+	lockShareSubdirectory = "auction-key-shares"
+	keyShareDomain        = "tuvalo/stored-key-share/v1"
+	sealedHeaderSize      = 10
 
 	// MaxKeyShareSize bounds one key share.
 	MaxKeyShareSize = 1024
@@ -52,7 +54,7 @@ type sealedShare struct {
 }
 
 // KeyShareStore holds the keyper's own key shares, computed ahead of their
-// rounds. They are encrypted on disk and in memory, and Read is the only way to
+// rounds. They are encrypted on disk and in memory, and Read and ReadLock are the only ways to
 // a plaintext. It is safe for concurrent use; only SaveBatch waits for the disk.
 type KeyShareStore struct {
 	directory *datadir.Directory
@@ -71,10 +73,19 @@ type KeyShareStore struct {
 // OpenKeyShareStore opens or creates the key share store of directory. Damaged
 // shares are absent afterwards, so that the keyper computes them again.
 func OpenKeyShareStore(directory *datadir.Directory, keys *Keys) (*KeyShareStore, error) {
+	return openKeyShareStore(directory, keys, keyShareSubdirectory)
+}
+
+// OpenLockShareStore is OpenKeyShareStore for the key shares of auction locks, whose numbers are the rounds.
+func OpenLockShareStore(directory *datadir.Directory, keys *Keys) (*KeyShareStore, error) {
+	return openKeyShareStore(directory, keys, lockShareSubdirectory)
+}
+
+func openKeyShareStore(directory *datadir.Directory, keys *Keys, subdirectory string) (*KeyShareStore, error) {
 	s := &KeyShareStore{directory: directory, synced: map[keyShareID][]byte{}}
 	var err error
 	if s.cipher, err = newCipher(directory, keys, keyShareDomain); err == nil {
-		s.frames, err = framelog.Open(directory, keyShareSubdirectory, s.recoverBatch)
+		s.frames, err = framelog.Open(directory, subdirectory, s.recoverBatch)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open key share store: %w", err)
@@ -181,10 +192,23 @@ func (s *KeyShareStore) Read(due trigger.Trigger, entry *network.ScheduleEntry, 
 	if entry == nil || !entry.Assignment.Contains(round) {
 		return nil, fmt.Errorf("read key share of round %d: %w", round, ErrNotAssigned)
 	}
+	return s.readShare(keyShareID{entry.Assignment.Epoch, round})
+}
+
+// ReadLock is Read for a final lock. It refuses one whose opening round is above the trigger.
+func (s *KeyShareStore) ReadLock(due trigger.Trigger, lock *auction.Lock) ([]byte, error) {
+	if lock.OpeningRound > due.GetRound() {
+		return nil, fmt.Errorf("read key share of lock %d, which opens at round %d, with the trigger of round %d: %w",
+			lock.Number, lock.OpeningRound, due.GetRound(), ErrNotTriggered)
+	}
+	return s.readShare(keyShareID{lock.Epoch, network.Round(lock.Number)})
+}
+
+func (s *KeyShareStore) readShare(id keyShareID) ([]byte, error) {
 	if err := s.directory.GetFailure(); err != nil {
 		return nil, err
 	}
-	return s.decryptShare(keyShareID{entry.Assignment.Epoch, round})
+	return s.decryptShare(id)
 }
 
 // Prune discards the key shares of all rounds below before, without an fsync.
@@ -198,3 +222,13 @@ func (s *KeyShareStore) Prune(before network.Round) error {
 
 // GetDamage returns the damage to synced data that OpenKeyShareStore skipped.
 func (s *KeyShareStore) GetDamage() []datadir.Damage { return s.frames.GetDamage() }
+
+func verifyKeyShares(directory *datadir.Directory) ([]datadir.Damage, error) {
+	checkPayload := func(_ framelog.Stream, payload []byte) error {
+		_, err := parseBatch(payload)
+		return err
+	}
+	damage, err := framelog.Verify(directory, keyShareSubdirectory, checkPayload)
+	lockDamage, lockErr := framelog.Verify(directory, lockShareSubdirectory, checkPayload)
+	return append(damage, lockDamage...), errors.Join(err, lockErr)
+}

@@ -165,9 +165,6 @@ func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
 	if damage = append(damage, boardDamage...); err != nil {
 		return damage, err
 	}
-	keyShareDamage, err := framelog.Verify(directory, keyShareSubdirectory, func(_ framelog.Stream, payload []byte) error {
-		_, err := parseBatch(payload)
-		return err
-	})
+	keyShareDamage, err := verifyKeyShares(directory)
 	return append(damage, keyShareDamage...), err
 }

@@ -29,11 +29,17 @@ const (
 	maxHeaderRanges  = (headerSize - headerPrefixSize - checksumSize) / 16
 )
 
-// layout maps rounds to segments and offsets. It is a value only so that tests
-// can use small segments.
-type layout struct{ segmentRounds network.Round }
+// layout maps rounds to files and offsets. Tests use small segments.
+type layout struct {
+	segmentRounds network.Round
+	// prefix precedes the name of the subdirectory.
+	prefix string
+}
 
-var defaultLayout = layout{segmentRounds: 1024 * roundsPerPage}
+var (
+	defaultLayout = layout{segmentRounds: 1024 * roundsPerPage}
+	lockLayout    = layout{defaultLayout.segmentRounds, "auction-"}
+)
 
 // getSegment returns the rounds of the segment that holds round.
 func (l layout) getSegment(round network.Round) roundset.Range {
@@ -48,12 +54,12 @@ func getOffset(segment roundset.Range, round network.Round) int64 {
 	return pageSize*(1+slot/roundsPerPage) + recordSize*(slot%roundsPerPage)
 }
 
-func getSegmentName(segment roundset.Range, isFull bool) string {
+func (l layout) getSegmentName(segment roundset.Range, isFull bool) string {
 	suffix := openSuffix
 	if isFull {
 		suffix = fullSuffix
 	}
-	return fmt.Sprintf("%s/%020d%s", subdirectory, segment.First, suffix)
+	return fmt.Sprintf("%s/%020d%s", l.prefix+subdirectory, segment.First, suffix)
 }
 
 // parseSegmentName takes a name relative to the subdirectory.
@@ -64,7 +70,7 @@ func (l layout) parseSegmentName(name string) (segment roundset.Range, isFull, v
 		return roundset.Range{}, false, false
 	}
 	segment, isFull = l.getSegment(network.Round(first)), strings.HasSuffix(name, fullSuffix)
-	return segment, isFull, getSegmentName(segment, isFull) == subdirectory+"/"+name
+	return segment, isFull, l.getSegmentName(segment, isFull) == l.prefix+subdirectory+"/"+name
 }
 
 func checkRound(round network.Round) error {

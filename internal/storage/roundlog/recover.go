@@ -28,24 +28,25 @@ func (l *Log) GetRecovery() Recovery { return l.recovery }
 type segmentFile struct {
 	segment roundset.Range
 	isFull  bool
+	layout  layout
 }
 
-func (f segmentFile) getName() string { return getSegmentName(f.segment, f.isFull) }
+func (f segmentFile) getName() string { return f.layout.getSegmentName(f.segment, f.isFull) }
 
 // listSegments returns the segment files in ascending order. If a segment has
 // both names, as after a backup was copied over the directory, the open file is
 // superseded.
 func (l layout) listSegments(directory *datadir.Directory) (files, superseded []segmentFile, err error) {
-	names, err := directory.ListFiles(subdirectory)
+	names, err := directory.ListFiles(l.prefix + subdirectory)
 	// ".full" sorts before ".open".
 	for _, name := range names {
 		segment, isFull, valid := l.parseSegmentName(name)
 		switch {
 		case !valid:
 		case len(files) > 0 && files[len(files)-1].segment == segment:
-			superseded = append(superseded, segmentFile{segment, isFull})
+			superseded = append(superseded, segmentFile{segment, isFull, l})
 		default:
-			files = append(files, segmentFile{segment, isFull})
+			files = append(files, segmentFile{segment, isFull, l})
 		}
 	}
 	return files, superseded, err
@@ -113,7 +114,7 @@ func scanSegment(directory *datadir.Directory, source segmentFile) (*segmentScan
 }
 
 func (l *Log) recoverSegments() error {
-	if err := l.directory.MakeDirectory(subdirectory); err != nil {
+	if err := l.directory.MakeDirectory(l.prefix + subdirectory); err != nil {
 		return err
 	}
 	files, superseded, err := l.listSegments(l.directory)

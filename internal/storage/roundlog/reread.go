@@ -37,7 +37,7 @@ func (l *Log) rereadSegment(segment roundset.Range) error {
 		return err
 	}
 	l.nameMutex.RLock()
-	file := segmentFile{segment, l.namedFull.Contains(segment.First)}
+	file := segmentFile{segment, l.namedFull.Contains(segment.First), l.layout}
 	l.nameMutex.RUnlock()
 	// A failing disk can be slow, so the scan holds no lock. The file may therefore have been renamed.
 	scan, err := scanSegment(l.directory, file)

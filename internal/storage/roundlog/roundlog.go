@@ -103,6 +103,9 @@ type Log struct {
 // Open opens or creates the round log of directory and recovers it.
 func Open(directory *datadir.Directory) (*Log, error) { return openLog(directory, defaultLayout) }
 
+// OpenLocks is Open for the releases of auction locks, whose numbers are the rounds.
+func OpenLocks(directory *datadir.Directory) (*Log, error) { return openLog(directory, lockLayout) }
+
 func openLog(directory *datadir.Directory, layout layout) (*Log, error) {
 	l := &Log{directory: directory, layout: layout, pending: map[network.Round]Record{}}
 	if err := l.recoverSegments(); err != nil {
@@ -225,7 +228,7 @@ func (l *Log) writeSegment(file vfs.File, segment roundset.Range, records []Reco
 		return err
 	}
 	if isNew {
-		if err := l.directory.SyncDirectory(subdirectory); err != nil {
+		if err := l.directory.SyncDirectory(l.prefix + subdirectory); err != nil {
 			return err
 		}
 	}
@@ -241,7 +244,7 @@ func (l *Log) writeSegment(file vfs.File, segment roundset.Range, records []Reco
 
 // getCurrentName requires nameMutex.
 func (l *Log) getCurrentName(segment roundset.Range) string {
-	return getSegmentName(segment, l.namedFull.Contains(segment.First))
+	return l.getSegmentName(segment, l.namedFull.Contains(segment.First))
 }
 
 // updateName gives segment the suffix that matches its durable rounds. The
@@ -256,8 +259,8 @@ func (l *Log) updateName(segment roundset.Range) error {
 	if isFull == l.namedFull.Contains(segment.First) {
 		return nil
 	}
-	oldName := getSegmentName(segment, !isFull)
-	err := l.directory.FS.Rename(l.directory.Join(oldName), l.directory.Join(getSegmentName(segment, isFull)))
+	oldName := l.getSegmentName(segment, !isFull)
+	err := l.directory.FS.Rename(l.directory.Join(oldName), l.directory.Join(l.getSegmentName(segment, isFull)))
 	if err != nil && !errors.Is(err, datadir.ErrNotFound) {
 		return l.directory.RecordFailure(fmt.Errorf("rename %s: %w", oldName, err))
 	}

@@ -226,7 +226,7 @@ func TestTornPageKeepsSyncedNeighbours(t *testing.T) {
 		fileSystem := vfs.NewMem()
 		log := openTestLog(t, fileSystem)
 		require.NoError(t, errors.Join(storeRounds(log, 1, 3), storeRounds(log, 12, 15)))
-		name := getSegmentName(segment, false)
+		name := defaultLayout.getSegmentName(segment, false)
 		before, readErr := log.directory.ReadRawFile(name)
 		require.NoError(t, errors.Join(readErr, storeRounds(log, 4, 11), log.directory.Close()))
 		require.NoError(t, faultfs.RewriteFile(fileSystem, log.directory.Join(name), func(after []byte) []byte {
@@ -372,7 +372,7 @@ func FuzzSegment(f *testing.F) {
 	f.Add([]byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, header, slot []byte) {
 		log := openTestLog(t, vfs.NewMem())
-		require.NoError(t, errors.Join(storeRounds(log, 1, 2), faultfs.RewriteFile(log.directory.FS, log.directory.Join(getSegmentName(roundset.Range{First: 1, Last: 42}, false)), func(data []byte) []byte {
+		require.NoError(t, errors.Join(storeRounds(log, 1, 2), faultfs.RewriteFile(log.directory.FS, log.directory.Join(defaultLayout.getSegmentName(roundset.Range{First: 1, Last: 42}, false)), func(data []byte) []byte {
 			copy(data[:headerSize], header)
 			copy(data[pageSize:][:recordSize], slot)
 			putChecksum(log.directory, data[:headerSize])
@@ -391,7 +391,7 @@ func FuzzSegment(f *testing.F) {
 }
 
 func TestRoundIsStoredBeyondAnUnreadableLastBlock(t *testing.T) {
-	disk := faultfs.NewPageCacheFS(vfs.NewMem(), getSegmentName(roundset.Range{First: 1, Last: 3 * roundsPerPage}, false))
+	disk := faultfs.NewPageCacheFS(vfs.NewMem(), defaultLayout.getSegmentName(roundset.Range{First: 1, Last: 3 * roundsPerPage}, false))
 	log := openTestLog(t, disk)
 	const damagedRound, laterRound = roundsPerPage + 1, 2*roundsPerPage + 2
 	require.NoError(t, storeRounds(log, 1, damagedRound))
@@ -405,7 +405,7 @@ func TestRoundIsStoredBeyondAnUnreadableLastBlock(t *testing.T) {
 }
 
 func TestRoundsOfAnUnreadableBlockCanBeStoredAgain(t *testing.T) {
-	disk := faultfs.NewPageCacheFS(vfs.NewMem(), getSegmentName(roundset.Range{First: 1, Last: 3 * roundsPerPage}, false))
+	disk := faultfs.NewPageCacheFS(vfs.NewMem(), defaultLayout.getSegmentName(roundset.Range{First: 1, Last: 3 * roundsPerPage}, false))
 	log := openTestLog(t, disk)
 	require.NoError(t, storeRounds(log, 1, 3))
 	disk.BreakBlock(0)

@@ -12,7 +12,9 @@ import (
 // Verify reads every record of a stopped node and returns the synced rounds
 // that are damaged or lost. Holes and torn writes are not damage.
 func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
-	return defaultLayout.verifyLog(directory)
+	damage, err := defaultLayout.verifyLog(directory)
+	lockDamage, lockErr := lockLayout.verifyLog(directory)
+	return append(damage, lockDamage...), errors.Join(err, lockErr)
 }
 
 func (l layout) verifyLog(directory *datadir.Directory) (damage []datadir.Damage, err error) {
@@ -52,7 +54,7 @@ func (l layout) describeLoss(lost roundset.Range) datadir.Damage {
 	segment := l.getSegment(lost.First)
 	fileCount := (l.getSegment(lost.Last).First-segment.First)/l.segmentRounds + network.Round(1)
 	return datadir.Damage{
-		File:   getSegmentName(segment, lost.First == segment.First && lost.Last >= segment.Last),
+		File:   l.getSegmentName(segment, lost.First == segment.First && lost.Last >= segment.Last),
 		Detail: fmt.Sprintf("%s: %d segment file(s) missing, starting with this one", lost, fileCount),
 	}
 }

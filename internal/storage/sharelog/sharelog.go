@@ -36,8 +36,9 @@ const (
 )
 
 const (
-	subdirectory    = "shares"
-	entryHeaderSize = 21
+	subdirectory     = "shares"
+	lockSubdirectory = "auction-shares"
+	entryHeaderSize  = 21
 )
 
 var (
@@ -80,6 +81,15 @@ type Log struct {
 // Open recovers the share log of directory. It returns the intact entries in
 // the order of their appends. They may include rounds that Truncate has passed.
 func Open(directory *datadir.Directory) (log *Log, recovered []Entry, err error) {
+	return openLog(directory, subdirectory)
+}
+
+// OpenLocks is Open for the shares of auction locks, whose numbers are the rounds.
+func OpenLocks(directory *datadir.Directory) (log *Log, recovered []Entry, err error) {
+	return openLog(directory, lockSubdirectory)
+}
+
+func openLog(directory *datadir.Directory, subdirectory string) (log *Log, recovered []Entry, err error) {
 	frames, err := framelog.Open(directory, subdirectory, func(_ framelog.Stream, payload []byte) error {
 		entries, err := parseEntries(payload)
 		recovered = append(recovered, entries...)
@@ -182,10 +192,13 @@ func (l *Log) Close() error {
 
 // Verify returns the damage in a stopped node's share log.
 func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
-	return framelog.Verify(directory, subdirectory, func(_ framelog.Stream, payload []byte) error {
+	checkPayload := func(_ framelog.Stream, payload []byte) error {
 		_, err := parseEntries(payload)
 		return err
-	})
+	}
+	damage, err := framelog.Verify(directory, subdirectory, checkPayload)
+	lockDamage, lockErr := framelog.Verify(directory, lockSubdirectory, checkPayload)
+	return append(damage, lockDamage...), errors.Join(err, lockErr)
 }
 
 func appendEntry(payload []byte, entry Entry) []byte {

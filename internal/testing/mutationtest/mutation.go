@@ -3,6 +3,7 @@
 package mutationtest
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -15,9 +16,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/node"
 )
 
 var (
@@ -45,7 +45,10 @@ type Mutation struct {
 // LoadMutations reads testdata/mutations.toml.
 func LoadMutations(t *testing.T) []Mutation {
 	var list struct{ Mutation []Mutation }
-	require.NoError(t, node.LoadTOML("testdata/mutations.toml", &list))
+	// Package node is out of reach, because it imports packages that have mutation tests.
+	data, err := os.ReadFile("testdata/mutations.toml")
+	require.NoError(t, err)
+	require.NoError(t, toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&list))
 	require.NotEmpty(t, list.Mutation)
 	return list.Mutation
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/releasetest"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -156,7 +157,7 @@ func (n *node) start() {
 	}
 	var backend release.Backend = &n.releaser.Model
 	if n.plan.Cryptography == RealSignatures {
-		backend = release.NewCurveBackend(n.view.chain, n.keys)
+		backend = release.NewCurveBackend(threshold.NewRoundDomain(n.view.chain), n.keys)
 	}
 	first, last := n.view.getRange()
 	n.releaser.StartMachine(backend, func(round network.Round) *network.ScheduleEntry { return n.view.getEntry(round) }, first, last)

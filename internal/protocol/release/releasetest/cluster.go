@@ -27,6 +27,8 @@ type Options struct {
 	Seed         uint64
 	// WorkerCount is that of each machine; 0 means two.
 	WorkerCount int
+	// IsLocks is that of each machine. Nothing is then scheduled or triggered before AddLocks and TriggerLocks.
+	IsLocks bool
 	// External is nil unless the caller supplies the rest of the network.
 	External *External
 }
@@ -56,17 +58,18 @@ type Cluster struct {
 	// IsDuplicated, if set, delivers a message twice.
 	IsDuplicated func(from, to *Node) bool
 
-	t       testing.TB
-	options Options
-	genesis *network.Genesis
-	now     time.Time
-	events  eventQueue
-	entries map[network.Epoch]*network.ScheduleEntry
+	t             testing.TB
+	options       Options
+	genesis       *network.Genesis
+	now           time.Time
+	events        eventQueue
+	entries       map[network.Epoch]*network.ScheduleEntry
+	lastScheduled network.Round
 	// nodesByIdentity holds each of Nodes.
 	nodesByIdentity map[network.Identity]*Node
 }
 
-// lastScheduledRound is the end of every Cluster's schedule.
+// lastScheduledRound is the end of a Cluster's schedule of rounds.
 const lastScheduledRound = 1 << 30
 
 // NewCluster starts all nodes, unless options.External is set. Round 1 falls due one period later.
@@ -93,6 +96,9 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		c.genesis, c.now = options.External.Genesis, options.External.Genesis.Time.Add(-options.Period)
 		return c
 	}
+	if c.Stalled = options.IsLocks; !options.IsLocks {
+		c.lastScheduled = lastScheduledRound
+	}
 	for _, node := range c.Nodes {
 		node.Start()
 	}
@@ -106,6 +112,28 @@ func (c *Cluster) tick() {
 		return
 	}
 	c.Trigger = c.genesis.GetDueRound(c.now)
+	for _, node := range c.Nodes {
+		node.sendTrigger()
+	}
+}
+
+// AddLocks makes count more locks final. Each node saves its key shares of them.
+func (c *Cluster) AddLocks(count network.Round) {
+	first, last := c.lastScheduled+1, c.lastScheduled+count
+	c.lastScheduled = last
+	for _, node := range c.Nodes {
+		node.After(c.GetDelay(nil, node), func() {
+			node.SetSchedule(1, last)
+			for number := first; number <= last; number++ {
+				node.Model.SavedKeyShares[number] = true
+			}
+		})
+	}
+}
+
+// TriggerLocks makes every lock due.
+func (c *Cluster) TriggerLocks() {
+	c.Trigger = c.lastScheduled
 	for _, node := range c.Nodes {
 		node.sendTrigger()
 	}

@@ -54,7 +54,7 @@ type Node struct {
 // Start starts the node from its disk and connects it to the running nodes.
 func (n *Node) Start() {
 	c := n.cluster
-	n.StartMachine(&n.Model, c.GetEntry, 1, lastScheduledRound)
+	n.StartMachine(&n.Model, c.GetEntry, min(1, c.lastScheduled), c.lastScheduled)
 	n.sendTrigger()
 	for _, peer := range c.Nodes {
 		if peer != n && peer.Machine != nil {
@@ -70,7 +70,7 @@ func (n *Node) StartMachine(backend release.Backend, getEntry func(network.Round
 	n.trigger, n.knownKeys, n.deadline = 0, nil, time.Time{}
 	n.Machine = release.New(release.Config{
 		Self: n.Identity, Genesis: c.genesis, Backend: backend, GetEntry: getEntry, Held: n.Disk,
-		WorkerCount: cmp.Or(c.options.WorkerCount, 2), Seed: c.Random.Uint64(),
+		WorkerCount: cmp.Or(c.options.WorkerCount, 2), Seed: c.Random.Uint64(), IsLocks: c.options.IsLocks,
 		IsGateway: func(identity network.Identity) bool {
 			end := len(c.Nodes) - c.options.MarketGatewayCount
 			return slices.Contains(c.Nodes[end-c.options.GatewayCount:end], c.nodesByIdentity[identity])
