@@ -16,6 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/priority"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
@@ -41,6 +42,7 @@ func (s *server) readBoard(encoded []byte) ([]byte, error) {
 		return page, err
 	}
 	var response *peerpb.BoardResponse
+	var session *dkg.Session
 	var err error
 	if request.CoverageDealer != nil {
 		err = s.group.View(func(stored pebble.Reader) (err error) {
@@ -49,8 +51,16 @@ func (s *server) readBoard(encoded []byte) ([]byte, error) {
 		})
 	} else {
 		err = readState(s.machine, func(state *schedule.State) (err error) {
-			response, err = state.ReadBoard(&request)
+			if response, err = state.ReadBoard(&request); err == nil {
+				board, _ := state.GetBoard(network.Epoch(request.GetEpoch()))
+				session = board.GetSession()
+			}
 			return err
+		})
+	}
+	if session != nil && session.GetEpoch() >= auction.FirstEpoch {
+		err = s.group.View(func(stored pebble.Reader) error {
+			return schedule.AttachCoverageProofs(pebbleReader{stored}, session, response)
 		})
 	}
 	if err != nil {
@@ -137,6 +147,9 @@ func (s *server) verifyEntry(epoch network.Epoch, command *peerpb.RegistryComman
 	if err != nil {
 		return err
 	}
+	if err := s.checkLogHead(session, command); err != nil {
+		return err
+	}
 	return schedule.VerifyPostedEntry(session, command, runtime.Gosched)
 }
 
@@ -147,6 +160,8 @@ func (s *server) registerMetrics() {
 	}
 	addGauge("tuvalo_dkg_epoch", "Epoch of the newest DKG.", nil, func(state *schedule.State) int { return int(state.GetDKGStatus().GetEpoch()) })
 	addGauge("tuvalo_dkg_consecutive_failures", "Aborted DKGs since the last successful one.", nil, func(state *schedule.State) int { return int(state.GetFailureCount()) })
+	addGauge("tuvalo_dkg_long_term_failures", "Aborted DKGs and resharings of long-term keys since the last successful one.", nil, func(state *schedule.State) int { return int(state.GetSharingFailureCount()) })
+	addGauge("tuvalo_dkg_long_term_boards", "Boards of long-term keys in the registry's log.", nil, func(state *schedule.State) int { return len(state.GetBoardHead().GetSharings()) })
 	addGauge("tuvalo_dkg_boards", "Epochs that are neither aborted nor erased.", nil, func(state *schedule.State) int { return len(state.GetBoardHead().GetBoards()) })
 	addGauge("tuvalo_dkg_dealings", "Dealings in the newest DKG.", nil, func(state *schedule.State) int { return int(state.GetDKGStatus().GetDealingCount()) })
 	addGauge("tuvalo_dkg_complaints", "Excluded dealers and late complaints in the newest DKG.", nil, func(state *schedule.State) int { return int(state.GetDKGStatus().GetComplaintCount()) })

@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/boardcopy"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -20,7 +21,8 @@ import (
 )
 
 // The log has no board for a restored epoch. Each node stores the keypers' copy of it in a file instead, so that
-// one live registry node is still enough for keypers that have all lost their disks.
+// one live registry node is still enough for keypers that have all lost their disks. The same holds for a long-term
+// key that the auction log needs, and whose board the registry's log has lost.
 
 const boardCopyTimeout = 10 * time.Second
 
@@ -29,13 +31,21 @@ var boardCopyRetries = backoff.Policy{Min: idleInterval, Max: 10 * time.Second}
 // runBoardCopies stores a board for each restored epoch, until that epoch is erased.
 func (s *server) runBoardCopies(ctx context.Context) error {
 	var completed []*peerpb.RegistryEpoch
+	var completedSharings []auction.NeededSharing
+	haveSameHash := func(a, b auction.NeededSharing) bool { return a.Hash == b.Hash }
 	haveSameEpoch := func(a, b *peerpb.RegistryEpoch) bool { return a.GetEpoch() == b.GetEpoch() }
 	for failureCount, isFirst := 0, true; wakeup.Sleep(ctx, boardCopyRetries.GetDelay(failureCount)); isFirst = false {
-		restored := readState(s.machine, (*schedule.State).ListRestoredEpochs)
-		if !isFirst && failureCount == 0 && slices.EqualFunc(restored, completed, haveSameEpoch) {
+		restored, sharings := readState(s.machine, (*schedule.State).ListRestoredEpochs), s.readSharings()
+		for _, sharing := range sharings.Needed {
+			if s.isLogReplayed.Load() && !s.hasBoard(sharing.Record.Epoch) {
+				restored = append(restored, &peerpb.RegistryEpoch{Epoch: uint64(sharing.Record.Epoch), RosterVersion: sharing.Roster.Version})
+			}
+		}
+		if !isFirst && failureCount == 0 && slices.EqualFunc(restored, completed, haveSameEpoch) &&
+			slices.EqualFunc(sharings.Needed, completedSharings, haveSameHash) {
 			continue
 		}
-		err := s.eraseBoardCopies()
+		err := s.eraseBoardCopies(sharings)
 		for _, epoch := range restored {
 			err = errors.Join(err, s.copyBoard(ctx, epoch))
 		}
@@ -43,17 +53,24 @@ func (s *server) runBoardCopies(ctx context.Context) error {
 			failureCount++
 			s.runtime.Log.Debug("the boards of the restored epochs are not copied yet", "error", err)
 		} else {
-			failureCount, completed = 0, restored
+			failureCount, completed, completedSharings = 0, restored, sharings.Needed
 		}
 	}
 	return nil
 }
 
-func (s *server) eraseBoardCopies() error {
+func (s *server) hasBoard(epoch network.Epoch) bool {
+	return readState(s.machine, func(state *schedule.State) bool {
+		_, err := state.GetBoard(epoch)
+		return err == nil
+	})
+}
+
+func (s *server) eraseBoardCopies(sharings *auction.Sharings) error {
 	store := keystore.NewBoardStore(s.runtime.Data)
 	epochs, err := store.ListBoards()
 	for _, epoch := range epochs {
-		if err == nil && epoch <= s.follower.GetErasure().Epoch {
+		if err == nil && (epoch <= s.follower.GetErasure().Epoch || epoch >= auction.FirstEpoch && sharings.IsObsolete(epoch)) {
 			err = store.EraseBoard(epoch)
 		}
 	}
@@ -119,10 +136,13 @@ func (s *server) findBoardHolders(
 // readBoardCopy answers a request for entries if its epoch is restored.
 func (s *server) readBoardCopy(request *peerpb.BoardRequest) (page []byte, isRestored bool, err error) {
 	hasEpoch := func(restored *peerpb.RegistryEpoch) bool { return restored.GetEpoch() == request.GetEpoch() }
-	if request.CoverageDealer != nil || !slices.ContainsFunc(readState(s.machine, (*schedule.State).ListRestoredEpochs), hasEpoch) {
+	epoch := network.Epoch(request.GetEpoch())
+	isRestored = slices.ContainsFunc(readState(s.machine, (*schedule.State).ListRestoredEpochs), hasEpoch) ||
+		epoch >= auction.FirstEpoch && !s.hasBoard(epoch)
+	if request.CoverageDealer != nil || !isRestored {
 		return nil, false, nil
 	}
-	stored, err := keystore.NewBoardStore(s.runtime.Data).LoadBoard(network.Epoch(request.GetEpoch()))
+	stored, err := keystore.NewBoardStore(s.runtime.Data).LoadBoard(epoch)
 	if err == nil {
 		page, err = boardcopy.EncodePage(stored, request.GetFirstIndex())
 	}

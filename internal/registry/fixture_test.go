@@ -18,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/keyper/epochkeys"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
@@ -42,6 +43,7 @@ type fixture struct {
 	wait.Waiter
 	t                             *testing.T
 	registries, keypers, gateways []*testNode
+	lockReleases                  lockReleases
 	// nodes also holds the nodes that addNodes has returned.
 	nodes []*testNode
 }
@@ -70,6 +72,7 @@ type testNode struct {
 	// follower is nil in a registry node, and manager in all but keypers.
 	follower *registrysync.Follower
 	manager  *epochkeys.Manager
+	auctions *auctionlog.Log
 }
 
 // newFixture returns a cluster whose nodes are stopped.
@@ -125,6 +128,9 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	}
 	if n.follower, err = registrysync.New(registrysync.NewConfig(runtime)); err != nil {
 		return err
+	}
+	if n.auctions, err = auctionlog.New(runtime.GetHost(), runtime.Data, n.follower); err != nil {
+		return err
 	} else if n.Role == network.RoleGateway {
 		n.keypers = quorum.NewClient(runtime, n.follower)
 		return nil
@@ -132,11 +138,14 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	if n.registers, err = quorum.OpenStore(runtime, n.follower); err != nil {
 		return err
 	}
+	auctionlog.ServeVotes(n.auctions, runtime.Keys.Identity)
 	witness.ServeUnsignedCopies(runtime, n.follower, n.registers)
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, n.follower.GetEntryCount() > 0); err != nil || n.isPassive {
 		return err
 	}
-	n.manager, err = epochkeys.New(epochkeys.Config{Host: runtime.GetHost(), Data: runtime.Data, Keys: runtime.Keys, Schedule: n.follower, Releases: n})
+	n.manager, err = epochkeys.New(epochkeys.Config{
+		Host: runtime.GetHost(), Data: runtime.Data, Keys: runtime.Keys, Schedule: n.follower, Releases: n, Auctions: n.auctions, LockReleases: &n.fixture.lockReleases,
+	})
 	if err == nil && n.isBadDealer {
 		faultnode.AddBadDealer(runtime, func() bool { return true })
 	}

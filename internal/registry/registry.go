@@ -59,6 +59,9 @@ type server struct {
 	postBudgets   sync.Map
 	boardPacer    *pacer
 	coverageQueue *fairQueue
+	// releasedLock is the lock through which a threshold of the keypers has synced every release.
+	releasedLock  atomic.Uint64
+	isLogReplayed atomic.Bool
 	// remoteKeypers holds the keypers of the other registry nodes, while this one leads and reaches too few.
 	remoteKeypers atomic.Pointer[map[network.Identity]bool]
 }
@@ -94,7 +97,7 @@ func Setup(runtime *node.Runtime) error {
 		Name:     GroupName, Directory: runtime.Data, Mesh: runtime.Mesh, Self: runtime.Self, Machine: s.machine, Log: runtime.Log, Metrics: runtime.Metrics,
 		InitialMembers: replicaadmin.ListMembers(runtime.Chain, &runtime.Chain.Genesis.Roster, network.RoleRegistry),
 		Bootstrap:      runtime.Config.Bootstrap,
-		MaxFormat:      marketsFormat,
+		MaxFormat:      auctionsFormat,
 		// An entry that a later leader replaced may contradict what was published, and all of that is imported again.
 		RebuildsFromCommit: true,
 		RetriesOpen:        true,
@@ -153,6 +156,7 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Go("schedule publisher", s.runPublisher)
 	runtime.Go("assignment signer", s.runSigner)
 	runtime.Go("schedule planner", func(ctx context.Context) error { return s.runPlanner(ctx, horizon) })
+	runtime.Go("release survey", s.runReleaseSurvey)
 	runtime.Go("board copies", s.runBoardCopies)
 	runtime.Go("keyper connectivity", s.runConnectivitySurvey)
 	runtime.OnStatus(s.fillStatus)

@@ -51,7 +51,12 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 		idle := readState(s.machine, func(state *schedule.State) time.Duration { return planner.GetIdleDuration(state, now) })
 		wait = min(max(idle, planInterval), idleInterval)
 		observation := schedule.Observation{Now: now, Uptime: s.clock.getUptime(), IsConnected: s.isKeyperConnected}
-		for _, command := range readState(s.machine, func(state *schedule.State) []*peerpb.RegistryCommand { return planner.Plan(state, observation) }) {
+		commands := readState(s.machine, func(state *schedule.State) []*peerpb.RegistryCommand { return planner.Plan(state, observation) })
+		sharingCommands, isIdle := s.planSharing(&planner, observation)
+		if !isIdle {
+			wait = planInterval
+		}
+		for _, command := range append(commands, sharingCommands...) {
 			if err := s.propose(ctx, command); err != nil {
 				s.runtime.Log.Debug("propose a planned command", "error", err)
 				wakeup.Sleep(ctx, retryDelay)
@@ -107,7 +112,9 @@ func (s *server) runPublisher(ctx context.Context) error {
 		}
 		s.follower.SetDKGStatus(status)
 		head := readState(s.machine, (*schedule.State).GetBoardHead)
-		isUnchanged := slices.EqualFunc(head.GetBoards(), announced.GetBoards(), func(a, b *peerpb.BoardSummary) bool { return proto.Equal(a, b) })
+		head.AuctionIndex = s.auctions.GetIndex()
+		isUnchanged := slices.EqualFunc(slices.Concat(head.GetBoards(), head.GetSharings()), slices.Concat(announced.GetBoards(), announced.GetSharings()),
+			func(a, b *peerpb.BoardSummary) bool { return proto.Equal(a, b) })
 		if !isUnchanged || time.Since(announcedAt) >= registrysync.AnnounceInterval {
 			announced, announcedAt = head, time.Now()
 			s.boardHead.Store(head)

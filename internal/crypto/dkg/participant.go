@@ -172,17 +172,21 @@ func (p *Participant) listBadDealers() []network.KeyperIndex {
 // It checks the share against the dealing, so the proof may come from anyone, unverified.
 func (p *Participant) RecoverShare(dealer network.KeyperIndex, coverageProof []byte) error {
 	session := p.board.session
-	statement := session.newCoverageStatement(dealer, p.board.dealers[dealer].dealing)
-	var share fr.Element
-	proof, err := statement.parseProof(coverageProof)
-	if err == nil {
-		share, err = statement.decrypt(proof, p.index, &p.decryptionKey)
-	}
+	share, err := p.decryptCoverage(dealer, p.board.dealers[dealer].dealing, coverageProof)
 	if err != nil {
 		return fmt.Errorf("epoch %d: recover the share from %s: %w", session.epoch, session.GetAuthors(KindDealing).Keypers[dealer].Name, err)
 	}
 	p.received[dealer] = receivedShare{decrypted: true, valid: true, value: share}
 	return nil
+}
+
+func (p *Participant) decryptCoverage(dealer network.KeyperIndex, d *dealing, coverageProof []byte) (fr.Element, error) {
+	statement := p.board.session.newCoverageStatement(dealer, d)
+	proof, err := statement.parseProof(coverageProof)
+	if err != nil {
+		return fr.Element{}, err
+	}
+	return statement.decrypt(proof, p.index, &p.decryptionKey)
 }
 
 // listComplaints returns a complaint for each bad share whose dealer is neither excluded nor exposed.

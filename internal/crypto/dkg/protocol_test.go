@@ -210,8 +210,8 @@ func TestScheduledShareIsDerivedFromUnverifiedEntriesOnlyIfItIsRight(t *testing.
 	}
 	expected := h.computeStep(1).SecretShare
 	require.NotNil(t, expected)
-	require.Equal(t, expected, h.participants[1].DeriveScheduledShare(&record, entries))
-	require.Nil(t, h.participants[1].DeriveScheduledShare(&record, entries[2:]), "a dealing is missing")
+	require.Equal(t, expected, h.participants[1].DeriveScheduledShare(&record, entries, nil))
+	require.Nil(t, h.participants[1].DeriveScheduledShare(&record, entries[2:], nil), "a dealing is missing")
 	h.computeStep(6)
-	require.Nil(t, h.participants[6].DeriveScheduledShare(&record, entries), "dealer 2 has cheated keyper 6")
+	require.Nil(t, h.participants[6].DeriveScheduledShare(&record, entries, nil), "dealer 2 has cheated keyper 6")
 }

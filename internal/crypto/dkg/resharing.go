@@ -63,6 +63,9 @@ func NewResharingSession(
 // IsResharing reports whether NewResharingSession made the session.
 func (s *Session) IsResharing() bool { return s.previous != nil }
 
+// GetPrevious returns the epoch whose secret is reshared, or nil in a DKG.
+func (s *Session) GetPrevious() *network.VerifiedEpoch { return s.previous }
+
 // GetAuthors returns the roster whose keypers sign the entries of kind. Only a resharing's dealers have another than GetRoster.
 func (s *Session) GetAuthors(kind Kind) *network.Roster {
 	if kind == KindDealing && s.IsResharing() {

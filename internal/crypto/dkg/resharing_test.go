@@ -152,9 +152,9 @@ func TestResharingExcludesCheatingDealers(t *testing.T) {
 	record, _, _ := h.board.GetRecord()
 	wiped, err := NewParticipant(NewBoard(h.session), h.keys[3], getSeed(3), rand.Reader)
 	require.NoError(t, err)
-	require.Equal(t, h.computeStep(3).SecretShare, wiped.DeriveScheduledShare(&record, h.encodeEntries()))
+	require.Equal(t, h.computeStep(3).SecretShare, wiped.DeriveScheduledShare(&record, h.encodeEntries(), nil))
 	for _, entryCount := range []int{0, 3} {
-		require.Nil(t, wiped.DeriveScheduledShare(&record, h.encodeEntries()[:entryCount]))
+		require.Nil(t, wiped.DeriveScheduledShare(&record, h.encodeEntries()[:entryCount], nil))
 	}
 }
 

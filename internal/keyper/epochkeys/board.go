@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/boardcopy"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -18,7 +20,7 @@ import (
 // ErrBoardDiverged marks a copy that is not a prefix of the registry's board. The caller discards it.
 var ErrBoardDiverged = errors.New("board diverged")
 
-// Operation is the next I/O that a board needs: FetchEntries, FetchProofs, SaveShare or PostEntry.
+// Operation is the next I/O that a board needs: FetchEntries, FetchProofs, SaveShare, ConfirmDealers or PostEntry.
 type Operation interface{ isOperation() }
 
 // FetchEntries asks the registry for entries. Pass them to AddEntries.
@@ -33,13 +35,17 @@ type SaveShare struct {
 	Share     *threshold.SecretShare
 }
 
+// ConfirmDealers looks up the auction records that the dealers of a resharing name. Pass it to BoardCopy.ConfirmDealers.
+type ConfirmDealers struct{ Dealers []network.KeyperIndex }
+
 // PostEntry posts an entry to the registry. Call RecordPost once it is committed or redundant.
 type PostEntry struct{ Entry, CoverageProof []byte }
 
-func (FetchEntries) isOperation() {}
-func (FetchProofs) isOperation()  {}
-func (SaveShare) isOperation()    {}
-func (PostEntry) isOperation()    {}
+func (FetchEntries) isOperation()   {}
+func (FetchProofs) isOperation()    {}
+func (SaveShare) isOperation()      {}
+func (ConfirmDealers) isOperation() {}
+func (PostEntry) isOperation()      {}
 
 // BoardCopy is a keyper's copy of one board, and decides what the keyper does about it.
 // It performs no I/O and is not safe for concurrent use.
@@ -47,11 +53,13 @@ type BoardCopy struct {
 	// VerifyEntry is dkg.Session.Verify. A simulation may put a cache in front of it.
 	VerifyEntry func(data []byte) (*dkg.Entry, error)
 
-	board       *dkg.Board
-	coverage    *peerpb.BoardCoverage
+	board *dkg.Board
+	// participant is nil for a keyper that only deals, to a committee of others.
 	participant *dkg.Participant
-	// entries holds all fetched entries. The board has the verified prefix of them.
-	entries [][]byte
+	// computeResharing returns the same dealing at every call.
+	computeResharing func(input *ResharingInput, yield func()) (dkg.Step, error)
+	// fetched holds the coverage and all fetched entries. The board has the verified prefix of them.
+	fetched *peerpb.BoardResponse
 	// hasPosted is set if the keyper has posted its answer to the current entries.
 	hasPosted bool
 }
@@ -60,32 +68,50 @@ type BoardCopy struct {
 func NewBoardCopy(
 	networkID network.Hash, task Task, identity ed25519.PrivateKey, decryptionSeed [32]byte, random io.Reader,
 ) (*BoardCopy, error) {
-	session, err := schedule.NewSession(networkID, task.Epoch, task.Roster, task.Coverage)
+	session, err := schedule.NewSession(networkID, task.Epoch, task.Roster, task.Coverage, task.Previous)
 	if err != nil {
 		return nil, err
 	}
-	board := dkg.NewBoard(session)
-	participant, err := dkg.NewParticipant(board, identity, decryptionSeed, random)
-	return &BoardCopy{VerifyEntry: session.Verify, board: board, coverage: task.Coverage, participant: participant}, err
+	c := &BoardCopy{VerifyEntry: session.Verify, board: dkg.NewBoard(session), fetched: &peerpb.BoardResponse{Coverage: task.Coverage}}
+	var dealing dkg.Step
+	c.computeResharing = func(input *ResharingInput, yield func()) (_ dkg.Step, err error) {
+		if dealing.Entry == nil {
+			dealing, err = session.Reshare(identity, input.Share, input.LogHead, random, yield)
+		}
+		return dealing, err
+	}
+	if _, isMember := task.Roster.FindMember(network.RoleKeyper, network.GetIdentity(identity)); isMember || task.Dealing == nil {
+		c.participant, err = dkg.NewParticipant(c.board, identity, decryptionSeed, random)
+	}
+	return c, err
 }
 
 // MatchesTask reports whether the copy has the parameters of task. A rebuilt registry can reuse an epoch with others.
 func (c *BoardCopy) MatchesTask(task Task) bool {
-	return c.board.GetSession().GetRoster().Version == task.Roster.Version && proto.Equal(c.coverage, task.Coverage)
+	session := c.board.GetSession()
+	return session.GetRoster().Version == task.Roster.Version && session.GetPrevious() == task.Previous &&
+		proto.Equal(c.fetched.GetCoverage(), task.Coverage)
 }
 
 // PlanOperation returns the next operation for task, or nil if there is none. It calls yield
 // between the parts of its curve arithmetic, which takes about 100 ms per DKG of 64 keypers.
 func (c *BoardCopy) PlanOperation(task Task, yield func()) (Operation, error) {
-	if !task.needsWork() {
+	if task.Dealing != nil && !c.hasPosted {
+		step, err := c.computeResharing(task.Dealing, yield)
+		if err != nil {
+			return nil, err
+		}
+		return PostEntry{Entry: step.Entry, CoverageProof: step.CoverageProof}, nil
+	}
+	if task.Dealing != nil || !task.needsWork() {
 		return nil, nil
 	}
-	if count := uint64(len(c.entries)); count < task.RelevantCount {
+	if count := uint64(len(c.fetched.GetEntries())); count < task.RelevantCount {
 		return FetchEntries{&peerpb.BoardRequest{Epoch: uint64(task.Epoch), FirstIndex: count}}, nil
 	}
 	c.participant.Yield = yield
 	if task.Scheduled != nil && !task.hasShare() && len(c.board.GetEntries()) == 0 {
-		if share := c.participant.DeriveScheduledShare(&task.Scheduled.Record, c.entries); share != nil {
+		if share := c.deriveScheduledShare(task); share != nil {
 			return SaveShare{EpochHash: task.Scheduled.Hash, Share: share}, nil
 		}
 	}
@@ -110,15 +136,21 @@ func (c *BoardCopy) PlanOperation(task Task, yield func()) (Operation, error) {
 	case step.SecretShare != nil && task.SavedHash != hash:
 		// Sync before endorsing: an endorsement promises that the share survives power loss.
 		return SaveShare{EpochHash: hash, Share: step.SecretShare}, nil
+	case len(step.UnconfirmedDealers) > 0:
+		return ConfirmDealers{step.UnconfirmedDealers}, nil
 	case step.Entry != nil:
 		return PostEntry{Entry: step.Entry, CoverageProof: step.CoverageProof}, nil
 	}
 	return nil, nil
 }
 
+func (c *BoardCopy) deriveScheduledShare(task Task) *threshold.SecretShare {
+	return c.participant.DeriveScheduledShare(&task.Scheduled.Record, c.fetched.GetEntries(), c.fetched.GetEntryProofs())
+}
+
 // verifyEntries also refuses another record than the scheduled one, so the share of that is never replaced.
 func (c *BoardCopy) verifyEntries(task Task, yield func()) error {
-	for _, data := range c.entries[len(c.board.GetEntries()):] {
+	for _, data := range c.fetched.GetEntries()[len(c.board.GetEntries()):] {
 		yield()
 		entry, err := c.VerifyEntry(data)
 		if err != nil {
@@ -135,8 +167,31 @@ func (c *BoardCopy) verifyEntries(task Task, yield func()) error {
 }
 
 // AddEntries completes a FetchEntries with unverified entries.
-func (c *BoardCopy) AddEntries(entries [][]byte) {
-	c.entries, c.hasPosted = append(c.entries, entries...), false
+func (c *BoardCopy) AddEntries(response *peerpb.BoardResponse) {
+	boardcopy.AppendPage(c.fetched, response)
+	c.hasPosted = false
+}
+
+// ConfirmDealers completes operation by verifying the dealers' coverage proofs. hasRecord is as for dkg.Participant.ConfirmDealing.
+// The caller syncs the auction log and the board before it posts the endorsement that follows.
+func (c *BoardCopy) ConfirmDealers(operation ConfirmDealers, hasRecord func(dkg.LogHead) bool) error {
+	proofs := c.fetched.GetEntryProofs()
+	for index, entry := range c.board.GetEntries() {
+		head, isDealing := entry.GetLogHead()
+		if !isDealing || !slices.Contains(operation.Dealers, entry.Author) {
+			continue
+		}
+		if !hasRecord(head) {
+			return fmt.Errorf("dealer %d names auction record %d, which this keyper does not have", entry.Author, head.Index)
+		}
+		if index >= len(proofs) {
+			return fmt.Errorf("%w: entry %d came without its coverage proof", ErrBoardDiverged, index)
+		}
+		if err := c.participant.ConfirmDealing(entry.Author, proofs[index], hasRecord); err != nil {
+			return fmt.Errorf("%w: %w", ErrBoardDiverged, err)
+		}
+	}
+	return nil
 }
 
 // RecoverShare completes one request of a FetchProofs with an unverified proof.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -19,6 +20,9 @@ type Config struct {
 	Keys     *keystore.Keys
 	Schedule Schedule
 	Releases Releases
+	Auctions *auctionlog.Log
+	// LockReleases numbers its releases by lock. It is nil for a keyper that releases no auction key.
+	LockReleases DurableReleases
 	// CheckHandover fails while the keyper lacks the registers of an earlier committee. It is nil for a keyper without registers.
 	CheckHandover func(predecessor *network.Roster) error
 }
@@ -33,12 +37,17 @@ type Schedule interface {
 	Subscribe() <-chan struct{}
 }
 
-// Releases is the part of releasedriver.Releaser that a Manager uses.
-type Releases interface {
+// DurableReleases is the part of releasedriver.Releaser that permits erasures.
+type DurableReleases interface {
 	// GetDurableThrough returns a round up to which every release of the epochs that are not erased is synced.
 	GetDurableThrough() network.Round
-	GetReleasedThrough() network.Round
 	CheckArchived(ctx context.Context, round network.Round) error
+}
+
+// Releases is the part of the rounds' releasedriver.Releaser that a Manager uses.
+type Releases interface {
+	DurableReleases
+	GetReleasedThrough() network.Round
 	YieldToBacklog(ctx context.Context)
 	WaitRelease(ctx context.Context, round network.Round) (network.Release, error)
 }

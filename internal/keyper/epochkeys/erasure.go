@@ -14,24 +14,24 @@ import (
 // hourly epochs it ends after the alert on a stalled erasure, and before DKGs stop.
 const maxArchiveWait = 48 * time.Hour
 
-func (m *Manager) eraseShares() error {
+func (w *worker) eraseShares() error {
 	var erased []network.Epoch
-	m.updateLedger(func(ledger *Ledger) bool {
-		erased = ledger.EraseThrough(m.config.Schedule.GetErasure().Epoch)
+	w.updateLedger(func(ledger *Ledger) bool {
+		erased = ledger.EraseThrough(w.config.Schedule.GetErasure().Epoch)
 		return len(erased) > 0
 	})
 	for _, epoch := range erased {
-		if err := m.store.Erase(epoch); err != nil {
+		if err := w.store.Erase(epoch); err != nil {
 			return fmt.Errorf("%w: %w", errStorage, err)
 		}
-		m.config.Log.Info("secret share erased", "epoch", epoch)
+		w.config.Log.Info("secret share erased", "epoch", epoch)
 	}
 	return nil
 }
 
 func (m *Manager) voteForErasure(ctx context.Context) error {
 	durableThrough := m.config.Releases.GetDurableThrough()
-	vote := readLedger(m, func(ledger *Ledger) *peerpb.RegistryErasureVote { return ledger.SignErasure(durableThrough) })
+	vote := readLedger(m.hourly, func(ledger *Ledger) *peerpb.RegistryErasureVote { return ledger.SignErasure(durableThrough) })
 	if vote == nil {
 		return nil
 	}
@@ -44,7 +44,7 @@ func (m *Manager) voteForErasure(ctx context.Context) error {
 	if err := m.registry.post(ctx, &command{Kind: &peerpb.RegistryCommand_ErasureVote{ErasureVote: vote}}); err != nil {
 		return err
 	}
-	m.updateLedger(func(ledger *Ledger) bool { ledger.RecordErasureVote(epoch); return false })
+	m.hourly.updateLedger(func(ledger *Ledger) bool { ledger.RecordErasureVote(epoch); return false })
 	return nil
 }
 
@@ -59,9 +59,17 @@ func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epo
 		if err != nil || !schedule.ChangesCommittee(committee, entry.Epoch.Roster) {
 			continue
 		}
+		// Without the handover, pending auctions could never open. So no deadline applies to it.
+		lastLock, handoverErr := m.checkAuctionHandover(ctx, entry.Epoch.Roster)
+		if handoverErr != nil {
+			return handoverErr
+		}
 		deadlineRound := lastRound + network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod())
 		if err = m.config.Releases.CheckArchived(ctx, lastRound); err == nil && m.config.CheckHandover != nil {
 			err = m.config.CheckHandover(committee)
+		}
+		if err == nil && lastLock != 0 {
+			err = m.config.LockReleases.CheckArchived(ctx, network.Round(lastLock))
 		}
 		if err != nil && durableThrough > deadlineRound {
 			m.config.Log.Warn("voting for an erasure although the old committee's releases, attestations or registers are not handed over",

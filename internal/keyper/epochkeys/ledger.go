@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -37,6 +38,8 @@ type Ledger struct {
 	scheduled map[network.Epoch]*scheduledEpoch
 	// erased and voted are the highest epochs that are erased and that the keyper has voted to erase.
 	erased, voted network.Epoch
+	// sharings is nil in a ledger of hourly keys. In one of long-term keys it takes the place of the schedule and the erasure.
+	sharings *auction.Sharings
 }
 
 // NewLedger returns the empty ledger of the keyper with the identity key.
@@ -97,12 +100,17 @@ func (l *Ledger) ListMissing() []network.Epoch {
 	})
 }
 
-// EraseThrough forgets every epoch up to that of a verified erasure, and returns those with a stored share.
+// IsErased reports whether the share and the board of epoch may be deleted.
+func (l *Ledger) IsErased(epoch network.Epoch) bool {
+	return epoch <= l.erased || l.sharings != nil && l.sharings.IsObsolete(epoch)
+}
+
+// EraseThrough forgets every epoch up to that of a verified erasure and every obsolete sharing, and returns those with a stored share.
 func (l *Ledger) EraseThrough(erased network.Epoch) []network.Epoch {
 	l.erased = max(l.erased, erased)
-	epochs := slices.DeleteFunc(slices.Sorted(maps.Keys(l.shares)), func(epoch network.Epoch) bool { return epoch > l.erased })
-	maps.DeleteFunc(l.shares, func(epoch network.Epoch, _ storedShare) bool { return epoch <= l.erased })
-	maps.DeleteFunc(l.scheduled, func(epoch network.Epoch, _ *scheduledEpoch) bool { return epoch <= l.erased })
+	epochs := slices.DeleteFunc(slices.Sorted(maps.Keys(l.shares)), func(epoch network.Epoch) bool { return !l.IsErased(epoch) })
+	maps.DeleteFunc(l.shares, func(epoch network.Epoch, _ storedShare) bool { return l.IsErased(epoch) })
+	maps.DeleteFunc(l.scheduled, func(epoch network.Epoch, _ *scheduledEpoch) bool { return l.IsErased(epoch) })
 	return epochs
 }
 
@@ -133,6 +141,9 @@ type Task struct {
 	Roster *network.Roster
 	// Coverage is nil for a board of dkg.VersionRepair.
 	Coverage *peerpb.BoardCoverage
+	// Previous is the sharing that the board reshares, or nil. Dealing is set while the keyper may deal its share of that.
+	Previous *network.VerifiedEpoch
+	Dealing  *ResharingInput
 	// RelevantCount is the number of entries to apply before the next step.
 	RelevantCount uint64
 	// AcceptsEntries is set while the DKG runs, or a repair may be needed.
@@ -141,7 +152,7 @@ type Task struct {
 	Scheduled *network.VerifiedEpoch
 	// SavedHash is the hash of the record whose share is on disk, or zero.
 	SavedHash network.Hash
-	// IsUrgent marks a missing share that a due round may need.
+	// IsUrgent marks a missing share that a due round or a lock may need.
 	IsUrgent bool
 }
 
@@ -161,6 +172,9 @@ func (l *Ledger) RefreshTask(task Task, current network.Epoch) Task {
 	}
 	task.SavedHash = l.shares[task.Epoch].epochHash
 	task.IsUrgent = !task.hasShare() && task.Epoch <= current
+	if needed := l.findNeededSharing(task.Epoch); needed != nil {
+		task.Previous, task.IsUrgent = needed.Previous, !task.hasShare() && needed.LastLock != 0
+	}
 	return task
 }
 
@@ -168,23 +182,24 @@ func (l *Ledger) RefreshTask(task Task, current network.Epoch) Task {
 // epoch, then the others in ascending order. A board that is not listed need not
 // be kept, so a keyper that holds its shares fetches none after a restart.
 func (l *Ledger) ListTasks(head *peerpb.BoardHead, chain *network.Chain, current network.Epoch) (tasks []Task) {
-	for _, summary := range head.GetBoards() {
+	for _, summary := range l.selectBoards(head) {
 		roster, err := chain.GetRoster(summary.GetRosterVersion())
 		task := Task{
-			Epoch: network.Epoch(
-				summary.GetEpoch(),
-			),
+			Epoch:         network.Epoch(summary.GetEpoch()),
 			Roster:        roster,
 			Coverage:      summary.GetCoverage(),
 			RelevantCount: summary.GetRelevantCount(),
 		}
-		if err != nil || task.Epoch <= l.erased {
+		if err != nil || l.IsErased(task.Epoch) {
 			continue
 		}
 		task.AcceptsEntries = summary.GetPhase() < uint32(dkg.PhaseActive) || summary.GetHasLateComplaint()
 		task = l.RefreshTask(task, current)
+		if !l.prepareResharing(&task, summary) {
+			continue
+		}
 		_, isMember := task.Roster.FindMember(network.RoleKeyper, network.GetIdentity(l.key))
-		if isMember && task.needsWork() {
+		if task.Dealing != nil || isMember && task.needsWork() {
 			tasks = append(tasks, task)
 		}
 	}

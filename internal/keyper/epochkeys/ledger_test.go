@@ -91,7 +91,7 @@ func TestBoardWithAnotherRecordThanTheScheduleYieldsNoShare(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	board.AddEntries(convert.Map(epoch.Board.GetEntries(), (*dkg.Entry).Bytes))
+	board.AddEntries(&peerpb.BoardResponse{Entries: convert.Map(epoch.Board.GetEntries(), (*dkg.Entry).Bytes)})
 	operation, err := board.PlanOperation(task, func() {})
 	require.ErrorIs(t, err, epochkeys.ErrBoardDiverged)
 	require.Nil(t, operation)

@@ -35,12 +35,12 @@ const (
 // lostBoardRetries spares the other keypers if no copy yields the share.
 var lostBoardRetries = backoff.Policy{Min: RetryDelay, Max: 10 * time.Second}
 
-func (m *Manager) saveBoard(epoch network.Epoch, board *peerpb.BoardResponse) error {
+func (w *worker) saveBoard(epoch network.Epoch, board *peerpb.BoardResponse) error {
 	encoded, err := proto.Marshal(board)
 	if err == nil {
-		err = m.store.SaveBoard(epoch, encoded)
+		err = w.store.SaveBoard(epoch, encoded)
 	}
-	m.boardsErasedThrough.Store(0)
+	w.checkedErasure.Store(0)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errStorage, err)
 	}
@@ -48,11 +48,11 @@ func (m *Manager) saveBoard(epoch network.Epoch, board *peerpb.BoardResponse) er
 }
 
 // eraseBoardsIf deletes the stored boards of the epochs for which isObsolete is true.
-func (m *Manager) eraseBoardsIf(isObsolete func(network.Epoch) bool) error {
-	epochs, err := m.store.ListBoards()
+func (s *services) eraseBoardsIf(isObsolete func(network.Epoch) bool) error {
+	epochs, err := s.store.ListBoards()
 	for _, epoch := range epochs {
 		if err == nil && isObsolete(epoch) {
-			err = m.store.EraseBoard(epoch)
+			err = s.store.EraseBoard(epoch)
 		}
 	}
 	if err != nil {
@@ -62,12 +62,14 @@ func (m *Manager) eraseBoardsIf(isObsolete func(network.Epoch) bool) error {
 }
 
 // eraseBoards lists the files, so it also finds a board whose share was lost or was erased by an earlier version.
-func (m *Manager) eraseBoards() error {
-	erased := m.config.Schedule.GetErasure().Epoch
-	if m.boardsErasedThrough.Swap(uint64(erased)) == uint64(erased) {
+func (w *worker) eraseBoards() error {
+	erased := readLedger(w, func(ledger *Ledger) uint64 { return uint64(ledger.erased) })
+	if w.checkedErasure.Swap(erased+1) == erased+1 {
 		return nil
 	}
-	return m.eraseBoardsIf(func(epoch network.Epoch) bool { return epoch <= erased })
+	return w.eraseBoardsIf(func(epoch network.Epoch) bool {
+		return readLedger(w, func(ledger *Ledger) bool { return ledger.coversEpoch(epoch) && ledger.IsErased(epoch) })
+	})
 }
 
 // dropDamagedBoards leaves their replacement to runMissingBoards.
@@ -117,9 +119,9 @@ func (m *Manager) serveBoardHash(_ context.Context, _ network.Identity, encoded 
 
 // runLostBoards derives the missing shares of the epochs for which the registry has no board.
 // It is apart from the worker, so that a silent keyper delays no DKG.
-func (m *Manager) runLostBoards(ctx context.Context, changes <-chan struct{}) error {
+func (w *worker) runLostBoards(ctx context.Context, changes <-chan struct{}) error {
 	for failureCount := 0; ctx.Err() == nil; {
-		missing, head := m.listMissing(), m.registry.getHead()
+		missing, head := w.listMissing(), w.registry.getHead()
 		if len(missing) == 0 {
 			failureCount = 0
 			wakeup.Wait(ctx, changes, PollInterval)
@@ -128,64 +130,66 @@ func (m *Manager) runLostBoards(ctx context.Context, changes <-chan struct{}) er
 		var err error
 		for _, epoch := range missing {
 			hasEpoch := func(board *peerpb.BoardSummary) bool { return board.GetEpoch() == uint64(epoch) }
-			if head != nil && !slices.ContainsFunc(head.GetBoards(), hasEpoch) {
-				err = errors.Join(err, m.deriveFromCopies(ctx, epoch))
+			if head != nil && !slices.ContainsFunc(listBoards(head), hasEpoch) {
+				err = errors.Join(err, w.deriveFromCopies(ctx, epoch))
 			}
 		}
 		if errors.Is(err, errStorage) {
 			return err
 		} else if err != nil {
 			failureCount++
-			m.config.Log.Debug("the share of a lost board is not derived yet", "error", err)
+			w.config.Log.Debug("the share of a lost board is not derived yet", "error", err)
 		}
 		wakeup.Sleep(ctx, lostBoardRetries.GetDelay(failureCount))
 	}
 	return nil
 }
 
-func (m *Manager) deriveFromCopies(ctx context.Context, epoch network.Epoch) error {
-	task := readLedger(m, func(ledger *Ledger) Task { return ledger.RefreshTask(Task{Epoch: epoch}, 0) })
+func (w *worker) deriveFromCopies(ctx context.Context, epoch network.Epoch) error {
+	task := readLedger(w, func(ledger *Ledger) Task { return ledger.RefreshTask(Task{Epoch: epoch}, 0) })
 	if task.Scheduled == nil {
 		return nil // The epoch has been erased.
 	}
-	return m.fetchBoardCopy(ctx, task, m.selectBoardSources(task))
+	return w.fetchBoardCopy(ctx, task, w.selectBoardSources(task))
 }
 
 // selectBoardSources returns random connected keypers of task, and one such registry node.
-func (m *Manager) selectBoardSources(task Task) []network.Identity {
+func (w *worker) selectBoardSources(task Task) []network.Identity {
 	selectConnected := func(members []network.Member, count int) (peers []network.Identity) {
 		for _, index := range mathrand.Perm(len(members)) {
-			if peer := members[index].Identity; len(peers) < count && peer != m.config.Self && m.config.Mesh.IsConnected(peer) {
+			if peer := members[index].Identity; len(peers) < count && peer != w.config.Self && w.config.Mesh.IsConnected(peer) {
 				peers = append(peers, peer)
 			}
 		}
 		return peers
 	}
-	registries := m.config.Schedule.GetChain().GetLatestRoster().Registries
+	registries := w.config.Schedule.GetChain().GetLatestRoster().Registries
 	return append(selectConnected(task.Roster.Keypers, boardSourceCount), selectConnected(registries, 1)...)
 }
 
 // fetchBoardCopy stores the first board from sources that yields the share of the scheduled task, and that share.
 // task.Coverage applies if a response names none, as those from the registry's log do.
-func (m *Manager) fetchBoardCopy(ctx context.Context, task Task, sources []network.Identity) error {
+func (w *worker) fetchBoardCopy(ctx context.Context, task Task, sources []network.Identity) error {
 	ctx, cancel := context.WithTimeout(ctx, boardFetchTimeout)
 	defer cancel()
-	fetch := boardcopy.NewFetch(m.config.Mesh, transport.KindBoardFetch, task.Epoch, len(task.Roster.Keypers))
+	fetch := boardcopy.NewFetch(w.config.Mesh, transport.KindBoardFetch, task.Epoch, len(task.Roster.Keypers))
 	coverage := task.Coverage
 	for result := range transport.CallAll(ctx, sources, fetch) {
 		if result.Err != nil {
 			continue
 		}
 		task.Coverage = cmp.Or(result.Value.GetCoverage(), coverage)
-		board, err := NewBoardCopy(m.config.Chain.ID, task, m.config.Keys.Identity, m.config.Keys.DecryptionSeed, rand.Reader)
+		board, err := NewBoardCopy(w.config.Chain.ID, task, w.config.Keys.Identity, w.config.Keys.DecryptionSeed, rand.Reader)
 		if err != nil {
 			continue
 		}
-		if share := board.participant.DeriveScheduledShare(&task.Scheduled.Record, result.Value.GetEntries()); share != nil {
-			if err := m.saveShare(task.Epoch, SaveShare{EpochHash: task.Scheduled.Hash, Share: share}); err != nil {
+		board.AddEntries(result.Value)
+		if share := board.deriveScheduledShare(task); share != nil {
+			if err := w.saveShare(task.Epoch, SaveShare{EpochHash: task.Scheduled.Hash, Share: share}); err != nil {
 				return err
 			}
-			return m.saveBoard(task.Epoch, &peerpb.BoardResponse{Entries: result.Value.GetEntries(), Coverage: task.Coverage})
+			wakeup.Signal(w.wake) // A resharing may be waiting for this keyper's dealing.
+			return w.saveBoard(task.Epoch, board.fetched)
 		}
 	}
 	return fmt.Errorf("epoch %d: none of %d nodes supplied a board that yields the share", task.Epoch, len(sources))
@@ -194,14 +198,14 @@ func (m *Manager) fetchBoardCopy(ctx context.Context, task Task, sources []netwo
 // runMissingBoards fetches the board of each share that was stored without one: by version
 // a8101f2, or before a crash between the two writes. It also replaces those that dropDamagedBoards has deleted.
 // Every share that this process saves gets its board at once, so nothing is left to do once the loaded ones have theirs.
-func (m *Manager) runMissingBoards(ctx context.Context, epochs []network.Epoch) error {
+func (w *worker) runMissingBoards(ctx context.Context, epochs []network.Epoch) error {
 	for failureCount := 0; len(epochs) > 0 && wakeup.Sleep(ctx, lostBoardRetries.GetDelay(failureCount)); failureCount++ {
 		var remaining []network.Epoch
 		for _, epoch := range epochs {
-			if err := m.fetchMissingBoard(ctx, epoch); errors.Is(err, errStorage) {
+			if err := w.fetchMissingBoard(ctx, epoch); errors.Is(err, errStorage) {
 				return err
 			} else if err != nil {
-				m.config.Log.Debug("the board of a stored share is not copied yet", "error", err)
+				w.config.Log.Debug("the board of a stored share is not copied yet", "error", err)
 				remaining = append(remaining, epoch)
 			}
 		}
@@ -210,28 +214,21 @@ func (m *Manager) runMissingBoards(ctx context.Context, epochs []network.Epoch) 
 	return nil
 }
 
-func (m *Manager) fetchMissingBoard(ctx context.Context, epoch network.Epoch) error {
-	if epoch <= m.config.Schedule.GetErasure().Epoch {
+func (w *worker) fetchMissingBoard(ctx context.Context, epoch network.Epoch) error {
+	if w.isErased(epoch) {
 		return nil
 	}
-	task := readLedger(m, func(ledger *Ledger) Task { return ledger.RefreshTask(Task{Epoch: epoch}, 0) })
-	nodes, head := m.registry.rankNodes()
+	task := readLedger(w, func(ledger *Ledger) Task { return ledger.RefreshTask(Task{Epoch: epoch}, 0) })
+	nodes, head := w.registry.rankNodes()
 	if task.Scheduled == nil || head == nil {
 		return fmt.Errorf("epoch %d is not scheduled, or no registry node has announced its boards", epoch)
 	}
-	m.yieldToRelease(ctx)
-	for _, summary := range head.GetBoards() {
+	w.yieldToRelease(ctx)
+	for _, summary := range listBoards(head) {
 		if summary.GetEpoch() == uint64(epoch) {
 			task.Coverage = summary.GetCoverage()
-			return m.fetchBoardCopy(ctx, task, nodes[:1])
+			return w.fetchBoardCopy(ctx, task, nodes[:1])
 		}
 	}
-	return m.fetchBoardCopy(ctx, task, m.selectBoardSources(task))
-}
-
-// listSharesWithoutBoard returns the epochs that have a secret share file and no board file.
-func (m *Manager) listSharesWithoutBoard() ([]network.Epoch, error) {
-	shares, sharesErr := m.store.List()
-	boards, err := m.store.ListBoards()
-	return slices.DeleteFunc(shares, func(epoch network.Epoch) bool { return slices.Contains(boards, epoch) }), errors.Join(sharesErr, err)
+	return w.fetchBoardCopy(ctx, task, w.selectBoardSources(task))
 }

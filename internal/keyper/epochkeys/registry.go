@@ -23,7 +23,7 @@ type command = peerpb.RegistryCommand
 // registryClient reads and writes the board through whichever registry node is furthest ahead.
 type registryClient struct {
 	config      Config
-	headChanged chan struct{}
+	headChanges wakeup.Subscribers
 
 	mutex sync.Mutex
 	heads map[network.Identity]*peerpb.BoardHead
@@ -31,22 +31,21 @@ type registryClient struct {
 
 func newRegistryClient(config Config) *registryClient {
 	client := &registryClient{
-		config:      config,
-		headChanged: make(chan struct{}, 1),
-		heads:       map[network.Identity]*peerpb.BoardHead{},
+		config: config,
+		heads:  map[network.Identity]*peerpb.BoardHead{},
 	}
 	config.Mesh.Handle(transport.KindBoardHead, func(from network.Identity, payload []byte) {
 		head := &peerpb.BoardHead{}
-		if protolimit.Unmarshal(payload, head) != nil || len(head.GetBoards()) > schedule.MaxBoardCount {
+		if protolimit.Unmarshal(payload, head) != nil || max(len(head.GetBoards()), len(head.GetSharings())) > schedule.MaxBoardCount {
 			return
 		}
 		client.mutex.Lock()
 		client.heads[from] = head
 		client.mutex.Unlock()
-		wakeup.Signal(client.headChanged)
+		client.headChanges.Notify()
 	})
 	// A head can arrive before the connection back to its sender is up.
-	config.Mesh.HandleConnect(func(network.Identity) { wakeup.Signal(client.headChanged) })
+	config.Mesh.HandleConnect(func(network.Identity) { client.headChanges.Notify() })
 	return client
 }
 

@@ -26,20 +26,20 @@ func GetQuietDelay(period, sinceTrigger time.Duration) time.Duration {
 	return max(0, quietAfter-sinceTrigger)
 }
 
-func (m *Manager) yieldToRelease(ctx context.Context) {
+func (s *services) yieldToRelease(ctx context.Context) {
 	// This comes last, because a backlog may begin to advance during the other waits, as it does after a start.
-	defer m.config.Releases.YieldToBacklog(ctx)
-	_, receivedAt := m.config.Schedule.GetTrigger()
-	if delay := GetQuietDelay(m.config.Chain.Genesis.GetPeriod(), time.Since(receivedAt)); delay > 0 {
+	defer s.config.Releases.YieldToBacklog(ctx)
+	_, receivedAt := s.config.Schedule.GetTrigger()
+	if delay := GetQuietDelay(s.config.Chain.Genesis.GetPeriod(), time.Since(receivedAt)); delay > 0 {
 		wakeup.Sleep(ctx, delay)
 	}
 	// A large or distant committee takes longer than the fixed delay. Half of each
 	// period remains for the DKG, also in an outage.
-	due, receivedAt := m.config.Schedule.GetTrigger()
-	if period := m.config.Chain.Genesis.GetPeriod(); period >= schedule.MinQuietPeriod &&
-		m.config.Releases.GetReleasedThrough() < due.GetRound() {
+	due, receivedAt := s.config.Schedule.GetTrigger()
+	if period := s.config.Chain.Genesis.GetPeriod(); period >= schedule.MinQuietPeriod &&
+		s.config.Releases.GetReleasedThrough() < due.GetRound() {
 		ctx, cancel := context.WithDeadline(ctx, receivedAt.Add(min(period/2, maxReleaseWait)))
 		defer cancel()
-		_, _ = m.config.Releases.WaitRelease(ctx, due.GetRound()) // The DKG goes on either way.
+		_, _ = s.config.Releases.WaitRelease(ctx, due.GetRound()) // The DKG goes on either way.
 	}
 }

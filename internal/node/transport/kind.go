@@ -187,6 +187,9 @@ const (
 	KindProposalFetch
 )
 
+// KindReleasedLock asks a keyper for the lock through which it has synced every auction's release.
+const KindReleasedLock Kind = 170
+
 // KindFindBids looks bid IDs up at another gateway.
 const KindFindBids Kind = 106
 
@@ -247,6 +250,7 @@ var kindSpecs = [256]kindSpec{
 	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 4},
 
 	KindConnectedKeypers: {"connected keypers", Live, registries, 0, 4},
+	KindReleasedLock:     {"released lock", Bulk, registries, 0, 5},
 	KindBoardCopyHash:    {"board copy hash", Bulk, registries, 64, 4},
 	KindBoardCopyFetch:   {"board copy fetch", Bulk, registries, 64, 4},
 

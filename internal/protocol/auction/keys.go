@@ -28,8 +28,8 @@ type keyring struct {
 	lastEpoch network.Epoch
 }
 
-// hasSameKeypers also compares encryption keys, since a keyper must be able to derive its share from the board.
-func hasSameKeypers(a, b *network.Roster) bool {
+// HasSameKeypers also compares encryption keys, since a keyper must be able to derive its share from the board.
+func HasSameKeypers(a, b *network.Roster) bool {
 	return a.Threshold == b.Threshold && slices.EqualFunc(a.Keypers, b.Keypers, func(x, y network.Member) bool {
 		return x.Identity == y.Identity && x.EncryptionKey == y.EncryptionKey
 	})
@@ -50,7 +50,7 @@ func (k *keyring) listLiveKeys() []Key {
 
 // getSuccessor returns committee unless a handover is running.
 func (k *keyring) getSuccessor() *network.Roster {
-	if k.committee == nil || hasSameKeypers(k.committee, k.getNewest().Roster) {
+	if k.committee == nil || HasSameKeypers(k.committee, k.getNewest().Roster) {
 		return k.committee
 	}
 	return k.getNewest().Roster
@@ -58,7 +58,7 @@ func (k *keyring) getSuccessor() *network.Roster {
 
 // listUnsharedKeys returns the live keys that the successor lacks.
 func (k *keyring) listUnsharedKeys() []Key {
-	return slices.DeleteFunc(k.listLiveKeys(), func(key Key) bool { return hasSameKeypers(key.Sharing.Roster, k.getSuccessor()) })
+	return slices.DeleteFunc(k.listLiveKeys(), func(key Key) bool { return HasSameKeypers(key.Sharing.Roster, k.getSuccessor()) })
 }
 
 func (k *keyring) addSharing(sharing *network.VerifiedEpoch, round network.Round) error {
@@ -70,7 +70,7 @@ func (k *keyring) addSharing(sharing *network.VerifiedEpoch, round network.Round
 		k.committee = roster
 	case roster.Version < k.getNewest().Roster.Version:
 		return fmt.Errorf("sharing %d returns to roster version %d", epoch, roster.Version)
-	case successor != k.committee && !hasSameKeypers(roster, successor):
+	case successor != k.committee && !HasSameKeypers(roster, successor):
 		return fmt.Errorf("sharing %d is for roster version %d, but the handover to version %d is not finished", epoch, roster.Version, successor.Version)
 	case key != nil && !slices.Contains(k.listUnsharedKeys(), *key):
 		return fmt.Errorf("sharing %d reshares a key that needs no resharing", epoch)

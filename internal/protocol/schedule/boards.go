@@ -3,7 +3,6 @@ package schedule
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
@@ -21,24 +20,6 @@ const (
 	maxResponseSize = 1 << 20
 )
 
-// pruneBoards removes header.Epochs[first:end] with their boards.
-func (s *State) pruneBoards(changes *transaction, first, end int) {
-	for _, open := range s.header.GetEpochs()[first:end] {
-		board, hasBoard := s.boards[network.Epoch(open.GetEpoch())]
-		if !hasBoard {
-			continue
-		}
-		for index, entry := range board.GetEntries() {
-			changes.delete(formatBoardKey(open.GetEpoch(), uint64(index)))
-			if needsCoverageProof(board.GetSession(), entry) {
-				changes.delete(formatCoverageKey(open.GetEpoch(), uint64(entry.Author)))
-			}
-		}
-		delete(s.boards, network.Epoch(open.GetEpoch()))
-	}
-	s.header.Epochs = slices.Delete(s.header.Epochs, first, end)
-}
-
 // GetNextEpoch returns the epoch of the next DKG to start.
 func (s *State) GetNextEpoch() network.Epoch { return network.Epoch(s.header.GetLastEpoch() + 1) }
 
@@ -54,20 +35,15 @@ func (s *State) prepareStart(epoch uint64, coverage *peerpb.BoardCoverage) (muta
 		return nil, fmt.Errorf("start epoch %d: board version %d is required", epoch, s.GetBoardVersion())
 	}
 	roster := s.chain.GetLatestRoster()
-	session, err := NewSession(s.chain.ID, network.Epoch(epoch), roster, coverage)
+	session, err := NewSession(s.chain.ID, network.Epoch(epoch), roster, coverage, nil)
 	if err != nil {
 		return nil, err
 	}
 	return func(*transaction) {
-		s.boards[session.GetEpoch()] = dkg.NewBoard(session)
 		if coverage != nil {
 			s.header.BoardVersion = dkg.VersionCoverage
 		}
-		s.header.LastEpoch = epoch
-		s.header.Epochs = append(
-			s.header.Epochs,
-			&peerpb.RegistryEpoch{Epoch: epoch, RosterVersion: roster.Version, Coverage: coverage},
-		)
+		s.addBoard(session, &peerpb.RegistryEpoch{Epoch: epoch, RosterVersion: roster.Version, Coverage: coverage})
 	}, nil
 }
 
@@ -104,8 +80,9 @@ func (s *State) prepareBoardEntry(data, coverageProof []byte) (mutation, error) 
 	}
 	return func(changes *transaction) {
 		changes.err = board.Apply(entry)
-		index := s.findEpoch(epoch)
-		open := s.header.GetEpochs()[index]
+		set := s.getBoardSet(epoch)
+		index := set.findEpoch(epoch)
+		open := (*set.epochs)[index]
 		changes.set(formatBoardKey(open.GetEpoch(), open.GetBoardEntryCount()), data)
 		open.BoardEntryCount++
 		if len(coverageProof) > 0 {
@@ -113,10 +90,10 @@ func (s *State) prepareBoardEntry(data, coverageProof []byte) (mutation, error) 
 		}
 		switch entry.Kind {
 		case dkg.KindActivate:
-			s.header.FailureCount = 0
+			*set.failureCount = 0
 		case dkg.KindAbort:
-			s.header.FailureCount++
-			s.pruneBoards(changes, index, index+1)
+			*set.failureCount++
+			set.pruneBoards(changes, index, index+1)
 		}
 	}, nil
 }
@@ -137,28 +114,7 @@ func (s *State) ReadBoard(request *peerpb.BoardRequest) (*peerpb.BoardResponse, 
 
 // GetBoardHead returns the summary from which keypers learn what to do.
 func (s *State) GetBoardHead() *peerpb.BoardHead {
-	head := &peerpb.BoardHead{Revision: s.GetRevision()}
-	for _, open := range s.header.GetEpochs() {
-		board, hasBoard := s.boards[network.Epoch(open.GetEpoch())]
-		if !hasBoard {
-			continue
-		}
-		summary := &peerpb.BoardSummary{
-			Epoch:         open.GetEpoch(),
-			RosterVersion: open.GetRosterVersion(),
-			Phase:         uint32(board.GetPhase()),
-			Coverage:      open.GetCoverage(),
-		}
-		for index, entry := range board.GetEntries() {
-			summary.HasLateComplaint = summary.HasLateComplaint || entry.Kind == dkg.KindLateComplaint
-			// After a late complaint every entry counts: a keyper posts its repair only once it has seen its own endorsement.
-			if summary.HasLateComplaint || entry.Kind == dkg.KindCloseDealing || entry.Kind == dkg.KindCloseComplaints {
-				summary.RelevantCount = uint64(index + 1)
-			}
-		}
-		head.Boards = append(head.Boards, summary)
-	}
-	return head
+	return &peerpb.BoardHead{Revision: s.GetRevision(), Boards: s.listSummaries(), Sharings: s.sharings.listSummaries()}
 }
 
 // GetFailureCount returns the number of aborted DKGs since the last successful one.

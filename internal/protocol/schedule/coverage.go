@@ -13,24 +13,21 @@ import (
 // Coverage proofs are stored beside a board's entries, and not held in memory. They are 16 times as
 // large as the dealings with 21 of 64 keypers covered, and only a cheated keyper ever reads one.
 
-// NewSession returns the session of a board. A nil coverage selects dkg.VersionRepair.
+// NewSession returns the session of a board that reshares previous, or of a DKG if that is nil.
+// For a DKG, a nil coverage selects dkg.VersionRepair.
 func NewSession(
-	networkID network.Hash,
-	epoch network.Epoch,
-	roster *network.Roster,
-	coverage *peerpb.BoardCoverage,
+	networkID network.Hash, epoch network.Epoch, roster *network.Roster, coverage *peerpb.BoardCoverage, previous *network.VerifiedEpoch,
 ) (*dkg.Session, error) {
-	if coverage == nil {
+	covered := convert.Map(coverage.GetKeyperIndexes(), func(index uint32) network.KeyperIndex {
+		return network.KeyperIndex(min(index, network.MaxKeypers))
+	})
+	switch {
+	case previous != nil:
+		return dkg.NewResharingSession(networkID, epoch, previous, roster, covered)
+	case coverage == nil:
 		return dkg.NewSession(networkID, epoch, roster), nil
 	}
-	return dkg.NewCoverageSession(
-		networkID,
-		epoch,
-		roster,
-		convert.Map(coverage.GetKeyperIndexes(), func(index uint32) network.KeyperIndex {
-			return network.KeyperIndex(min(index, network.MaxKeypers))
-		}),
-	)
+	return dkg.NewCoverageSession(networkID, epoch, roster, covered)
 }
 
 // NewEntryCommand returns the command that posts a DKG entry. coverageProof is nil except for a dealing.
@@ -87,6 +84,28 @@ func (s *State) prepareCoveredStart(start *peerpb.RegistryCoveredStart) (mutatio
 		return nil, fmt.Errorf("%w: the coverage refers to roster version %d", ErrRedundant, start.GetRosterVersion())
 	}
 	return s.prepareStart(start.GetEpoch(), start.GetCoverage())
+}
+
+// AttachCoverageProofs adds the proofs to a response from the board of a long-term key, whose keypers store
+// them all. It shortens the response to about maxResponseSize bytes.
+func AttachCoverageProofs(reader Reader, session *dkg.Session, response *peerpb.BoardResponse) error {
+	size := 0
+	for index, data := range response.GetEntries() {
+		if size >= maxResponseSize {
+			response.Entries = response.Entries[:index]
+			break
+		}
+		var stored *peerpb.BoardResponse
+		entry, err := session.Parse(data)
+		if err == nil && needsCoverageProof(session, entry) {
+			stored, err = ReadCoverageProof(reader, &peerpb.BoardRequest{Epoch: uint64(session.GetEpoch()), CoverageDealer: new(uint32(entry.Author))})
+		}
+		if err != nil {
+			return err
+		}
+		response.EntryProofs, size = append(response.EntryProofs, stored.GetCoverageProof()), size+len(data)+len(stored.GetCoverageProof())
+	}
+	return nil
 }
 
 // ReadCoverageProof answers a request that has a coverage dealer.

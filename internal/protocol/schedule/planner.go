@@ -1,10 +1,8 @@
 package schedule
 
 import (
-	"errors"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -25,13 +23,6 @@ const (
 	// extensionLeadTime lets an extension be committed, signed and fetched by busy nodes before it is needed.
 	// It is limited to a quarter of the epoch duration, so that a DKG has time to make the extension unnecessary.
 	extensionLeadTime = 500 * time.Millisecond
-	// A dealing or endorsing phase that could close waits for silent members half as long as it has
-	// taken so far, within these bounds. The lower bound grows with each failure.
-	minStragglerTimeout = 100 * time.Millisecond
-	maxStragglerTimeout = time.Second
-	minRetryDelay       = 100 * time.Millisecond
-	// maxDoublingCount bounds the growth of the timeouts with each failure.
-	maxDoublingCount = 6
 )
 
 // GetReleaseDuration returns the time after each trigger that DKG work leaves to the release.
@@ -48,6 +39,15 @@ type Observation struct {
 	IsConnected func(keyper network.Identity) bool
 }
 
+func (o *Observation) countConnected(roster *network.Roster) (count int) {
+	for _, member := range roster.Keypers {
+		if o.IsConnected(member.Identity) {
+			count++
+		}
+	}
+	return count
+}
+
 // Planner decides what the leader proposes. It holds only what it has seen of
 // the current DKG and its retries, so a new leader starts with a new Planner. Every
 // command names the state that it expects, so a stale one is refused.
@@ -58,17 +58,8 @@ type Planner struct {
 	// firstPlanAt is the lowest agreed time of any Plan.
 	firstPlanAt time.Time
 
-	epoch     network.Epoch
-	phase     dkg.Phase
-	startedAt time.Duration
-	// closableAt is when a threshold had answered, if isClosable.
-	closableAt time.Duration
-	isClosable bool
-	// missedReview holds the keypers whose missing reviews have aborted a DKG since the last successful one.
-	missedReview map[network.Identity]bool
-	// peakConnectedCount is the most keypers that were connected while the next DKG was due.
-	peakConnectedCount int
-	peakReachedAt      time.Duration
+	// hourly and longTerm drive the two sets of boards independently, so that no resharing delays a key for rounds.
+	hourly, longTerm boardDriver
 }
 
 // Plan returns the commands to propose now.
@@ -79,25 +70,13 @@ func (p *Planner) Plan(s *State, observation Observation) (commands []*peerpb.Re
 	if assign := p.planAssignment(s, observation); assign != nil {
 		commands = append(commands, &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_Assign{Assign: assign}})
 	}
-	board, phase := s.getUnscheduled(), dkg.PhaseAborted
-	if board != nil {
-		phase = board.GetPhase()
-	}
-	if p.epoch != s.GetNextEpoch() || p.phase != phase {
-		p.epoch, p.phase, p.startedAt, p.isClosable = s.GetNextEpoch(), phase, observation.Uptime, false
-	}
-	if p.missedReview == nil || phase == dkg.PhaseActive {
-		p.missedReview = map[network.Identity]bool{}
-	}
+	board := s.getUnscheduled()
+	command := p.hourly.planPhase(&s.boardSet, board, observation)
 	if board == nil {
-		if start := p.planStart(s, observation); start != nil {
-			commands = append(commands, start)
-		}
+		command = p.planStart(s, observation)
 	}
-	if phase < dkg.PhaseActive {
-		if entry := p.planPhaseEnd(s, board, observation); entry != nil {
-			commands = append(commands, NewEntryCommand(entry.Bytes(), nil))
-		}
+	if command != nil {
+		commands = append(commands, command)
 	}
 	return commands
 }
@@ -161,43 +140,4 @@ func (p *Planner) planAssignment(s *State, observation Observation) *peerpb.Regi
 		FirstRound: uint64(first),
 		LastRound:  uint64(min(last, genesis.GetMaxRound())),
 	}
-}
-
-func scaleByFailures(s *State, duration time.Duration) time.Duration {
-	return backoff.Policy{Min: duration, Max: duration << maxDoublingCount}.GetDelay(int(s.GetFailureCount()))
-}
-
-// planPhaseEnd returns the entry that ends the board's phase, or nil while the phase goes on.
-func (p *Planner) planPhaseEnd(s *State, board *dkg.Board, observation Observation) *dkg.Entry {
-	session := board.GetSession()
-	roster, isReviewing := session.GetRoster(), board.GetPhase() == dkg.PhaseComplaints
-	// A keyper's work grows with the square of the committee size.
-	timeout := 5*time.Second + time.Duration(len(roster.Keypers)*len(roster.Keypers))*time.Millisecond
-	hasTooFewDealers := errors.Is(board.Check(session.NewLeaderEntry(dkg.KindCloseComplaints)), dkg.ErrBelowThreshold)
-	if hasTooFewDealers || board.GetAnswerCount() < roster.Threshold {
-		if hasTooFewDealers || observation.Uptime-p.startedAt >= scaleByFailures(s, timeout) {
-			return session.NewLeaderEntry(dkg.KindAbort)
-		}
-		return nil
-	}
-	if !p.isClosable {
-		p.isClosable, p.closableAt = true, observation.Uptime
-	}
-	stragglerTimeout := max(scaleByFailures(s, minStragglerTimeout), min((p.closableAt-p.startedAt)/2, maxStragglerTimeout))
-	for i, member := range roster.Keypers {
-		// A missing answer normally costs nothing, so a paused member is not awaited for long.
-		// But without the review of an uncovered member the whole DKG has to be repeated.
-		index, memberTimeout := network.KeyperIndex(i), stragglerTimeout
-		if isReviewing && !session.IsCovered(index) {
-			memberTimeout = max(stragglerTimeout, timeout)
-		}
-		if !board.HasAnswered(index) && observation.Uptime-p.closableAt < memberTimeout &&
-			observation.IsConnected(member.Identity) {
-			return nil
-		}
-	}
-	if len(board.ListMissingReviews()) > 0 {
-		return p.abortForMissingReviews(board)
-	}
-	return board.GetClosingEntry()
 }

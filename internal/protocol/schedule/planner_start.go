@@ -3,17 +3,8 @@ package schedule
 import (
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
-
-// arrivalTimeout is how long a DKG waits for the next keyper while keypers are still connecting.
-// Covering 21 of 64 would double the work of a DKG just when their machines are busy starting.
-const arrivalTimeout = 500 * time.Millisecond
-
-// MaxCoveredCount keeps a dealing with its coverage proof within the 1 MiB that a keyper may post.
-// Beyond it no DKG starts, and the newest epoch is extended instead.
-const MaxCoveredCount = 200
 
 // GetIdleDuration returns the time until the next DKG is due. Until then, Plan
 // returns nothing for an unchanged state. It is not positive while there is work.
@@ -36,9 +27,6 @@ func (p *Planner) isStartDue(s *State, observation Observation) bool {
 	if len(s.boards) >= MaxBoardCount || p.GetIdleDuration(s, observation.Now) > 0 {
 		return false
 	}
-	if s.GetFailureCount() > 0 && observation.Uptime-p.startedAt < scaleByFailures(s, minRetryDelay) {
-		return false
-	}
 	genesis := s.chain.Genesis
 	period := genesis.GetPeriod()
 	if epoch, _ := s.GetScheduleEnd(); epoch == 0 || period < MinQuietPeriod {
@@ -54,38 +42,11 @@ func (p *Planner) planStart(s *State, observation Observation) *peerpb.RegistryC
 	if !p.isStartDue(s, observation) {
 		return nil
 	}
-	roster, coverage := s.chain.GetLatestRoster(), &peerpb.BoardCoverage{}
-	connectedCount := 0
-	for index, member := range roster.Keypers {
-		isConnected := observation.IsConnected(member.Identity)
-		if isConnected {
-			connectedCount++
-		}
-		if !isConnected || p.missedReview[member.Identity] {
-			coverage.KeyperIndexes = append(coverage.KeyperIndexes, uint32(index))
-		}
-	}
-	if connectedCount > p.peakConnectedCount {
-		p.peakConnectedCount, p.peakReachedAt = connectedCount, observation.Uptime
-	}
-	if connectedCount < len(roster.Keypers) && observation.Uptime-p.peakReachedAt < arrivalTimeout {
-		return nil
-	}
-	p.peakConnectedCount = connectedCount
-
-	if connectedCount < roster.Threshold || len(coverage.GetKeyperIndexes()) > MaxCoveredCount {
+	roster := s.chain.GetLatestRoster()
+	coverage := p.hourly.planCoverage(&s.boardSet, roster, observation)
+	if coverage == nil {
 		return nil
 	}
 	start := &peerpb.RegistryCoveredStart{Epoch: uint64(s.GetNextEpoch()), RosterVersion: roster.Version, Coverage: coverage}
 	return &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_CoveredStart{CoveredStart: start}}
-}
-
-// abortForMissingReviews ends a DKG that a threshold has reviewed, but not every uncovered member.
-// The retry covers those too, so liars that fall silent one by one cause one retry each at most.
-func (p *Planner) abortForMissingReviews(board *dkg.Board) *dkg.Entry {
-	session := board.GetSession()
-	for _, member := range board.ListMissingReviews() {
-		p.missedReview[session.GetRoster().Keypers[member].Identity] = true
-	}
-	return session.NewLeaderEntry(dkg.KindAbort)
 }

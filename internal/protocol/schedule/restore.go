@@ -34,12 +34,6 @@ func (s *State) IsBehind(head *peerpb.ScheduleHead) bool {
 		head.GetErasedRound() > s.header.GetErasure().GetLastRound()
 }
 
-// MayHaveShares reports whether the DKG of epoch has got far enough in this log for a keyper to derive its secret share.
-func (s *State) MayHaveShares(epoch network.Epoch) bool {
-	board, hasBoard := s.boards[epoch]
-	return epoch < s.GetNextEpoch() && (!hasBoard || board.GetPhase() >= dkg.PhaseEndorsing)
-}
-
 // ListRestoredEpochs returns the number and the roster version of each epoch that is not erased and has no board.
 func (s *State) ListRestoredEpochs() (restored []*peerpb.RegistryEpoch) {
 	for _, open := range s.header.GetEpochs() {
@@ -63,6 +57,9 @@ func (s *State) prepareRestore(restore *peerpb.RegistryRestore) (mutation, error
 		// Keypers may have seen more of a running DKG than survived, so it cannot be continued.
 		if s.header.GetPending() == nil {
 			s.pruneUnscheduled(changes)
+		}
+		if s.getRunningSharing() != nil {
+			s.sharings.pruneBoards(changes, len(s.header.GetSharings())-1, len(s.header.GetSharings()))
 		}
 		s.header.IsRestoring = false
 		s.header.LastEpoch += lostEpochCount

@@ -4,6 +4,7 @@
 //
 // The state is the roster chain with its pending proposals, one DKG board per
 // epoch that is neither aborted nor erased, the schedule, and the latest erasure.
+// A second set of boards makes and reshares the long-term keys of auctions.
 //
 // Invariants:
 //   - The state is a pure function of the command sequence, and applying a
@@ -11,6 +12,7 @@
 //   - Assignments are contiguous and never change. They name only activated
 //     epochs, in ascending order, so an epoch with a successor is never extended.
 //   - A board is pruned only when it is aborted or a verifiable Erasure covers it.
+//     That of a long-term key is pruned when the leader finds it obsolete in the auction log.
 //   - Apart from the rosters and the schedule, the state is bounded.
 package schedule
 
@@ -33,8 +35,10 @@ var ErrRedundant = errors.New("redundant command")
 type State struct {
 	chain     *network.Chain
 	header    *peerpb.RegistryHeader
-	boards    map[network.Epoch]*dkg.Board
 	proposals ProposalSet
+	// boardSet holds the boards of the rounds' keys, and sharings those of the long-term keys.
+	boardSet
+	sharings boardSet
 }
 
 // mutation changes the state for a command that has passed every check.
@@ -88,6 +92,12 @@ func (s *State) prepare(command *peerpb.RegistryCommand) (mutation, error) {
 		return s.prepareApproval(kind.ApproveRoster)
 	case *peerpb.RegistryCommand_Restore:
 		return s.prepareRestore(kind.Restore)
+	case *peerpb.RegistryCommand_RequestSharing:
+		return s.prepareSharingRequest()
+	case *peerpb.RegistryCommand_StartSharing:
+		return s.prepareSharingStart(kind.StartSharing)
+	case *peerpb.RegistryCommand_PruneSharing:
+		return s.prepareSharingPrune(network.Epoch(kind.PruneSharing))
 	}
 	return nil, errors.New("registry command has no known kind")
 }
@@ -114,19 +124,15 @@ func (s *State) GetErasure() *peerpb.ScheduleErasure { return proto.CloneOf(s.he
 
 // GetBoard returns the board of an epoch that is neither aborted nor erased.
 func (s *State) GetBoard(epoch network.Epoch) (*dkg.Board, error) {
-	board, found := s.boards[epoch]
+	set := s.getBoardSet(epoch)
+	board, found := set.boards[epoch]
 	switch {
 	case found:
 		return board, nil
-	case uint64(epoch) <= s.header.GetLastEpoch():
+	case uint64(epoch) <= *set.lastEpoch:
 		return nil, fmt.Errorf("%w: epoch %d is aborted or erased, or its board is lost", ErrRedundant, epoch)
 	}
-	return nil, fmt.Errorf("the DKG of epoch %d has not started; the newest is that of epoch %d", epoch, s.header.GetLastEpoch())
-}
-
-// findEpoch returns the index in header.Epochs of an epoch that is neither aborted nor erased, or -1.
-func (s *State) findEpoch(epoch network.Epoch) int {
-	return slices.IndexFunc(s.header.GetEpochs(), func(open *peerpb.RegistryEpoch) bool { return open.GetEpoch() == uint64(epoch) })
+	return nil, fmt.Errorf("the DKG of epoch %d has not started; the newest is that of epoch %d", epoch, *set.lastEpoch)
 }
 
 // getUnscheduled returns the board of the DKG that is running or waits for its

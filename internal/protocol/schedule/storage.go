@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -77,7 +78,12 @@ func readMessage(reader Reader, key string, message proto.Message) (found bool, 
 // Load rebuilds the state from storage, which may be empty. genesis holds only
 // roster version 0. Load reads no schedule entry.
 func Load(genesis *network.Chain, reader Reader) (*State, error) {
-	s := &State{chain: genesis, header: &peerpb.RegistryHeader{FormatVersion: formatVersion}, boards: map[network.Epoch]*dkg.Board{}}
+	header := &peerpb.RegistryHeader{FormatVersion: formatVersion}
+	s := &State{
+		chain: genesis, header: header,
+		boardSet: newBoardSet(&header.Epochs, &header.LastEpoch, &header.FailureCount),
+		sharings: newBoardSet(&header.Sharings, &header.LastSharing, &header.SharingFailureCount),
+	}
 	if _, err := readMessage(reader, headerKey, s.header); err != nil {
 		return nil, err
 	}
@@ -106,7 +112,7 @@ func Load(genesis *network.Chain, reader Reader) (*State, error) {
 			proposer: convert.ReadFixed[network.Identity](&fields, "proposer", stored.GetProposer()),
 		})
 	}
-	for _, open := range s.header.GetEpochs() {
+	for _, open := range slices.Concat(s.header.GetEpochs(), s.header.GetSharings()) {
 		if err := s.loadBoard(reader, open); err != nil {
 			return nil, fmt.Errorf("load the board of epoch %d: %w", open.GetEpoch(), err)
 		}
@@ -117,20 +123,32 @@ func Load(genesis *network.Chain, reader Reader) (*State, error) {
 	return s, nil
 }
 
+func (s *State) buildSession(open *peerpb.RegistryEpoch) (*dkg.Session, error) {
+	roster, err := s.chain.GetRoster(open.GetRosterVersion())
+	if err != nil {
+		return nil, err
+	}
+	var previous *network.VerifiedEpoch
+	if open.GetPrevious() != nil {
+		var reader convert.Reader
+		previous, err = s.chain.VerifyEpoch(reader.ReadEpoch(open.GetPrevious()))
+		if err = cmp.Or(reader.Err, err); err != nil {
+			return nil, fmt.Errorf("the sharing that epoch %d reshares: %w", open.GetEpoch(), err)
+		}
+	}
+	return NewSession(s.chain.ID, network.Epoch(open.GetEpoch()), roster, open.GetCoverage(), previous)
+}
+
 func (s *State) loadBoard(reader Reader, open *peerpb.RegistryEpoch) error {
 	if open.GetRestoredRecord() != nil {
 		return nil
 	}
-	roster, err := s.chain.GetRoster(open.GetRosterVersion())
-	if err != nil {
-		return err
-	}
-	session, err := NewSession(s.chain.ID, network.Epoch(open.GetEpoch()), roster, open.GetCoverage())
+	session, err := s.buildSession(open)
 	if err != nil {
 		return err
 	}
 	board := dkg.NewBoard(session)
-	s.boards[session.GetEpoch()] = board
+	s.getBoardSet(session.GetEpoch()).boards[session.GetEpoch()] = board
 	for index := range open.GetBoardEntryCount() {
 		data, err := reader.Get(formatBoardKey(open.GetEpoch(), index))
 		if err != nil {

@@ -27,7 +27,7 @@ type Dealer struct {
 func (d Dealer) BuildBadDealing(random io.Reader, isVictim func(network.Identity) bool) (dkg.Step, error) {
 	roster := *d.Roster
 	roster.Keypers = slices.Clone(roster.Keypers)
-	session, err := schedule.NewSession(d.NetworkID, d.Epoch, &roster, d.Coverage)
+	session, err := schedule.NewSession(d.NetworkID, d.Epoch, &roster, d.Coverage, nil)
 	if err != nil {
 		return dkg.Step{}, err
 	}

@@ -3,6 +3,7 @@ package faultnode
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,7 +44,7 @@ func AddBadDealer(runtime *node.Runtime, isEnabled func() bool) {
 		}
 	})
 	runtime.Go("bad dealer", func(ctx context.Context) error {
-		for dealtEpoch := uint64(0); ; {
+		for hasDealt := map[uint64]bool{}; ; {
 			select {
 			case <-ctx.Done():
 				return nil
@@ -52,19 +53,28 @@ func AddBadDealer(runtime *node.Runtime, isEnabled func() bool) {
 				if err := proto.Unmarshal(received.payload, &head); err != nil {
 					return err
 				}
-				if boards := head.GetBoards(); len(boards) > 0 {
-					if board := boards[len(boards)-1]; dkg.Phase(board.GetPhase()) == dkg.PhaseDealing && board.GetEpoch() > dealtEpoch {
-						if err := postBadDealing(ctx, runtime, received.from, board); err != nil {
-							runtime.Log.Warn("a bad dealing will be posted again", "error", err)
-							continue
-						}
-						dealtEpoch = board.GetEpoch()
-					}
+				if err := postBadDealings(ctx, runtime, received.from, &head, hasDealt); err != nil {
+					runtime.Log.Warn("a bad dealing will be posted again", "error", err)
+					continue
 				}
 				deliver(received.from, received.payload)
 			}
 		}
 	})
+}
+
+// postBadDealings deals in the running hourly and long-term DKGs that are not in hasDealt, and adds them.
+func postBadDealings(ctx context.Context, runtime *node.Runtime, registry network.Identity, head *peerpb.BoardHead, hasDealt map[uint64]bool) error {
+	for _, board := range slices.Concat(head.GetBoards(), head.GetSharings()) {
+		if dkg.Phase(board.GetPhase()) != dkg.PhaseDealing || board.GetPreviousEpoch() != 0 || hasDealt[board.GetEpoch()] {
+			continue
+		}
+		if err := postBadDealing(ctx, runtime, registry, board); err != nil {
+			return err
+		}
+		hasDealt[board.GetEpoch()] = true
+	}
+	return nil
 }
 
 func postBadDealing(ctx context.Context, runtime *node.Runtime, registry network.Identity, board *peerpb.BoardSummary) error {

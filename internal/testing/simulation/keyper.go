@@ -185,7 +185,7 @@ func (k *epochKeys) runTask(task epochkeys.Task, work *boardWork) {
 	}
 	switch operation := operation.(type) {
 	case epochkeys.FetchEntries:
-		k.fetchBoard(operation.Request, func(response *peerpb.BoardResponse) { work.AddEntries(response.GetEntries()) }, resume)
+		k.fetchBoard(operation.Request, work.AddEntries, resume)
 	case epochkeys.FetchProofs:
 		k.fetchBoard(operation.Requests[0], func(response *peerpb.BoardResponse) {
 			k.checker.requireNoError("recover a share", work.RecoverShare(operation.Requests[0], response.GetCoverageProof()))

@@ -28,8 +28,12 @@ const (
 type BoardHead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of accepted commands, which orders the heads of different nodes.
-	Revision      uint64          `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Boards        []*BoardSummary `protobuf:"bytes,2,rep,name=boards,proto3" json:"boards,omitempty"`
+	Revision uint64          `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Boards   []*BoardSummary `protobuf:"bytes,2,rep,name=boards,proto3" json:"boards,omitempty"`
+	// The boards of the long-term keys.
+	Sharings []*BoardSummary `protobuf:"bytes,170,rep,name=sharings,proto3" json:"sharings,omitempty"`
+	// The index of the last record in the node's copy of the auction log.
+	AuctionIndex  uint64 `protobuf:"varint,171,opt,name=auction_index,json=auctionIndex,proto3" json:"auction_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +82,20 @@ func (x *BoardHead) GetBoards() []*BoardSummary {
 	return nil
 }
 
+func (x *BoardHead) GetSharings() []*BoardSummary {
+	if x != nil {
+		return x.Sharings
+	}
+	return nil
+}
+
+func (x *BoardHead) GetAuctionIndex() uint64 {
+	if x != nil {
+		return x.AuctionIndex
+	}
+	return 0
+}
+
 type BoardSummary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -88,8 +106,10 @@ type BoardSummary struct {
 	RelevantCount    uint64         `protobuf:"varint,4,opt,name=relevant_count,json=relevantCount,proto3" json:"relevant_count,omitempty"`
 	HasLateComplaint bool           `protobuf:"varint,5,opt,name=has_late_complaint,json=hasLateComplaint,proto3" json:"has_late_complaint,omitempty"`
 	Coverage         *BoardCoverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sharing that this board reshares, or 0.
+	PreviousEpoch uint64 `protobuf:"varint,170,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BoardSummary) Reset() {
@@ -162,6 +182,13 @@ func (x *BoardSummary) GetCoverage() *BoardCoverage {
 		return x.Coverage
 	}
 	return nil
+}
+
+func (x *BoardSummary) GetPreviousEpoch() uint64 {
+	if x != nil {
+		return x.PreviousEpoch
+	}
+	return 0
 }
 
 // The keypers that need not review a board of version 2. A board of version 1 has no such message.
@@ -277,7 +304,9 @@ type BoardResponse struct {
 	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	CoverageProof []byte   `protobuf:"bytes,2,opt,name=coverage_proof,json=coverageProof,proto3" json:"coverage_proof,omitempty"`
 	// Only a keyper sets this, when it serves its copy of a board.
-	Coverage      *BoardCoverage `protobuf:"bytes,3,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Coverage *BoardCoverage `protobuf:"bytes,3,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// The coverage proof of each entry, empty if that has none. Only the board of a long-term key has this list.
+	EntryProofs   [][]byte `protobuf:"bytes,170,rep,name=entry_proofs,json=entryProofs,proto3" json:"entry_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +362,13 @@ func (x *BoardResponse) GetCoverage() *BoardCoverage {
 	return nil
 }
 
+func (x *BoardResponse) GetEntryProofs() [][]byte {
+	if x != nil {
+		return x.EntryProofs
+	}
+	return nil
+}
+
 // One entry of the registry's log. Keypers post board entries, covered dealings and erasure votes.
 type RegistryCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -349,6 +385,9 @@ type RegistryCommand struct {
 	//	*RegistryCommand_CoveredStart
 	//	*RegistryCommand_CoveredDealing
 	//	*RegistryCommand_Restore
+	//	*RegistryCommand_RequestSharing
+	//	*RegistryCommand_StartSharing
+	//	*RegistryCommand_PruneSharing
 	Kind          isRegistryCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -490,6 +529,33 @@ func (x *RegistryCommand) GetRestore() *RegistryRestore {
 	return nil
 }
 
+func (x *RegistryCommand) GetRequestSharing() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_RequestSharing); ok {
+			return x.RequestSharing
+		}
+	}
+	return false
+}
+
+func (x *RegistryCommand) GetStartSharing() *RegistrySharingStart {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_StartSharing); ok {
+			return x.StartSharing
+		}
+	}
+	return nil
+}
+
+func (x *RegistryCommand) GetPruneSharing() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_PruneSharing); ok {
+			return x.PruneSharing
+		}
+	}
+	return 0
+}
+
 type isRegistryCommand_Kind interface {
 	isRegistryCommand_Kind()
 }
@@ -541,6 +607,20 @@ type RegistryCommand_Restore struct {
 	Restore *RegistryRestore `protobuf:"bytes,11,opt,name=restore,proto3,oneof"`
 }
 
+type RegistryCommand_RequestSharing struct {
+	// Asks for the first long-term key.
+	RequestSharing bool `protobuf:"varint,170,opt,name=request_sharing,json=requestSharing,proto3,oneof"`
+}
+
+type RegistryCommand_StartSharing struct {
+	StartSharing *RegistrySharingStart `protobuf:"bytes,171,opt,name=start_sharing,json=startSharing,proto3,oneof"`
+}
+
+type RegistryCommand_PruneSharing struct {
+	// The epoch of an activated sharing whose board nobody needs.
+	PruneSharing uint64 `protobuf:"varint,172,opt,name=prune_sharing,json=pruneSharing,proto3,oneof"`
+}
+
 func (*RegistryCommand_BoardEntry) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_ErasureVote) isRegistryCommand_Kind() {}
@@ -563,6 +643,82 @@ func (*RegistryCommand_CoveredDealing) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_Restore) isRegistryCommand_Kind() {}
 
+func (*RegistryCommand_RequestSharing) isRegistryCommand_Kind() {}
+
+func (*RegistryCommand_StartSharing) isRegistryCommand_Kind() {}
+
+func (*RegistryCommand_PruneSharing) isRegistryCommand_Kind() {}
+
+// Starts the DKG or the resharing of a long-term key.
+type RegistrySharingStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RosterVersion uint64                 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Coverage      *BoardCoverage         `protobuf:"bytes,3,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// The sharing to reshare. A DKG has none.
+	Previous      *v1.EndorsedEpoch `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistrySharingStart) Reset() {
+	*x = RegistrySharingStart{}
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistrySharingStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistrySharingStart) ProtoMessage() {}
+
+func (x *RegistrySharingStart) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistrySharingStart.ProtoReflect.Descriptor instead.
+func (*RegistrySharingStart) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RegistrySharingStart) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RegistrySharingStart) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *RegistrySharingStart) GetCoverage() *BoardCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *RegistrySharingStart) GetPrevious() *v1.EndorsedEpoch {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
 // One step of restoring what a lost log had published. The empty message begins a restore.
 type RegistryRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +731,7 @@ type RegistryRestore struct {
 
 func (x *RegistryRestore) Reset() {
 	*x = RegistryRestore{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +743,7 @@ func (x *RegistryRestore) String() string {
 func (*RegistryRestore) ProtoMessage() {}
 
 func (x *RegistryRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +756,7 @@ func (x *RegistryRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRestore.ProtoReflect.Descriptor instead.
 func (*RegistryRestore) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegistryRestore) GetPublished() *ScheduleUpdate {
@@ -629,7 +785,7 @@ type RegistryCoveredStart struct {
 
 func (x *RegistryCoveredStart) Reset() {
 	*x = RegistryCoveredStart{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +797,7 @@ func (x *RegistryCoveredStart) String() string {
 func (*RegistryCoveredStart) ProtoMessage() {}
 
 func (x *RegistryCoveredStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +810,7 @@ func (x *RegistryCoveredStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryCoveredStart.ProtoReflect.Descriptor instead.
 func (*RegistryCoveredStart) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegistryCoveredStart) GetEpoch() uint64 {
@@ -688,7 +844,7 @@ type RegistryCoveredDealing struct {
 
 func (x *RegistryCoveredDealing) Reset() {
 	*x = RegistryCoveredDealing{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +856,7 @@ func (x *RegistryCoveredDealing) String() string {
 func (*RegistryCoveredDealing) ProtoMessage() {}
 
 func (x *RegistryCoveredDealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +869,7 @@ func (x *RegistryCoveredDealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryCoveredDealing.ProtoReflect.Descriptor instead.
 func (*RegistryCoveredDealing) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegistryCoveredDealing) GetEntry() []byte {
@@ -740,7 +896,7 @@ type RegistryErasureVote struct {
 
 func (x *RegistryErasureVote) Reset() {
 	*x = RegistryErasureVote{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +908,7 @@ func (x *RegistryErasureVote) String() string {
 func (*RegistryErasureVote) ProtoMessage() {}
 
 func (x *RegistryErasureVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +921,7 @@ func (x *RegistryErasureVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryErasureVote.ProtoReflect.Descriptor instead.
 func (*RegistryErasureVote) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegistryErasureVote) GetEpoch() uint64 {
@@ -793,7 +949,7 @@ type RegistryAssign struct {
 
 func (x *RegistryAssign) Reset() {
 	*x = RegistryAssign{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +961,7 @@ func (x *RegistryAssign) String() string {
 func (*RegistryAssign) ProtoMessage() {}
 
 func (x *RegistryAssign) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +974,7 @@ func (x *RegistryAssign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryAssign.ProtoReflect.Descriptor instead.
 func (*RegistryAssign) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegistryAssign) GetEpoch() uint64 {
@@ -867,13 +1023,18 @@ type RegistryHeader struct {
 	IsRestoring  bool   `protobuf:"varint,13,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	// The keypers that have approved a new key of the exchange since a threshold last committed a roster.
 	DisputingKeypers [][]byte `protobuf:"bytes,20,rep,name=disputing_keypers,json=disputingKeypers,proto3" json:"disputing_keypers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As epochs, last_epoch and failure_count, for the long-term keys.
+	Sharings            []*RegistryEpoch `protobuf:"bytes,170,rep,name=sharings,proto3" json:"sharings,omitempty"`
+	LastSharing         uint64           `protobuf:"varint,171,opt,name=last_sharing,json=lastSharing,proto3" json:"last_sharing,omitempty"`
+	SharingFailureCount uint32           `protobuf:"varint,172,opt,name=sharing_failure_count,json=sharingFailureCount,proto3" json:"sharing_failure_count,omitempty"`
+	IsSharingRequested  bool             `protobuf:"varint,173,opt,name=is_sharing_requested,json=isSharingRequested,proto3" json:"is_sharing_requested,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegistryHeader) Reset() {
 	*x = RegistryHeader{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1046,7 @@ func (x *RegistryHeader) String() string {
 func (*RegistryHeader) ProtoMessage() {}
 
 func (x *RegistryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1059,7 @@ func (x *RegistryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryHeader.ProtoReflect.Descriptor instead.
 func (*RegistryHeader) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegistryHeader) GetFormatVersion() uint32 {
@@ -999,6 +1160,34 @@ func (x *RegistryHeader) GetDisputingKeypers() [][]byte {
 	return nil
 }
 
+func (x *RegistryHeader) GetSharings() []*RegistryEpoch {
+	if x != nil {
+		return x.Sharings
+	}
+	return nil
+}
+
+func (x *RegistryHeader) GetLastSharing() uint64 {
+	if x != nil {
+		return x.LastSharing
+	}
+	return 0
+}
+
+func (x *RegistryHeader) GetSharingFailureCount() uint32 {
+	if x != nil {
+		return x.SharingFailureCount
+	}
+	return 0
+}
+
+func (x *RegistryHeader) GetIsSharingRequested() bool {
+	if x != nil {
+		return x.IsSharingRequested
+	}
+	return false
+}
+
 type RegistryEpoch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Epoch           uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1010,13 +1199,15 @@ type RegistryEpoch struct {
 	Coverage     *BoardCoverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// Set for a restored epoch, which has no board.
 	RestoredRecord *v1.EndorsedEpoch `protobuf:"bytes,7,opt,name=restored_record,json=restoredRecord,proto3" json:"restored_record,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set for a resharing.
+	Previous      *v1.EndorsedEpoch `protobuf:"bytes,170,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryEpoch) Reset() {
 	*x = RegistryEpoch{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1219,7 @@ func (x *RegistryEpoch) String() string {
 func (*RegistryEpoch) ProtoMessage() {}
 
 func (x *RegistryEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1232,7 @@ func (x *RegistryEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryEpoch.ProtoReflect.Descriptor instead.
 func (*RegistryEpoch) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{12}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegistryEpoch) GetEpoch() uint64 {
@@ -1093,6 +1284,13 @@ func (x *RegistryEpoch) GetRestoredRecord() *v1.EndorsedEpoch {
 	return nil
 }
 
+func (x *RegistryEpoch) GetPrevious() *v1.EndorsedEpoch {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
 type RegistryProposal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Proposer      []byte                 `protobuf:"bytes,1,opt,name=proposer,proto3" json:"proposer,omitempty"`
@@ -1103,7 +1301,7 @@ type RegistryProposal struct {
 
 func (x *RegistryProposal) Reset() {
 	*x = RegistryProposal{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[13]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1313,7 @@ func (x *RegistryProposal) String() string {
 func (*RegistryProposal) ProtoMessage() {}
 
 func (x *RegistryProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[13]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1326,7 @@ func (x *RegistryProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryProposal.ProtoReflect.Descriptor instead.
 func (*RegistryProposal) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{13}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegistryProposal) GetProposer() []byte {
@@ -1149,17 +1347,20 @@ var File_tuvalo_peer_v1_board_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\n" +
-	"\x1atuvalo/peer/v1/board.proto\x12\x0etuvalo.peer.v1\x1a\x1dtuvalo/peer/v1/schedule.proto\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/registry.proto\"]\n" +
+	"\x1atuvalo/peer/v1/board.proto\x12\x0etuvalo.peer.v1\x1a\x1dtuvalo/peer/v1/schedule.proto\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/registry.proto\"\xbe\x01\n" +
 	"\tBoardHead\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
-	"\x06boards\x18\x02 \x03(\v2\x1c.tuvalo.peer.v1.BoardSummaryR\x06boards\"\xf1\x01\n" +
+	"\x06boards\x18\x02 \x03(\v2\x1c.tuvalo.peer.v1.BoardSummaryR\x06boards\x129\n" +
+	"\bsharings\x18\xaa\x01 \x03(\v2\x1c.tuvalo.peer.v1.BoardSummaryR\bsharings\x12$\n" +
+	"\rauction_index\x18\xab\x01 \x01(\x04R\fauctionIndex\"\x99\x02\n" +
 	"\fBoardSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05phase\x18\x03 \x01(\rR\x05phase\x12%\n" +
 	"\x0erelevant_count\x18\x04 \x01(\x04R\rrelevantCount\x12,\n" +
 	"\x12has_late_complaint\x18\x05 \x01(\bR\x10hasLateComplaint\x129\n" +
-	"\bcoverage\x18\x06 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\"6\n" +
+	"\bcoverage\x18\x06 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\x12&\n" +
+	"\x0eprevious_epoch\x18\xaa\x01 \x01(\x04R\rpreviousEpoch\"6\n" +
 	"\rBoardCoverage\x12%\n" +
 	"\x0ekeyper_indexes\x18\x01 \x03(\rR\rkeyperIndexes\"\x87\x01\n" +
 	"\fBoardRequest\x12\x14\n" +
@@ -1167,11 +1368,12 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12,\n" +
 	"\x0fcoverage_dealer\x18\x03 \x01(\rH\x00R\x0ecoverageDealer\x88\x01\x01B\x12\n" +
-	"\x10_coverage_dealer\"\x8b\x01\n" +
+	"\x10_coverage_dealer\"\xaf\x01\n" +
 	"\rBoardResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12%\n" +
 	"\x0ecoverage_proof\x18\x02 \x01(\fR\rcoverageProof\x129\n" +
-	"\bcoverage\x18\x03 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\"\xaf\x05\n" +
+	"\bcoverage\x18\x03 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\x12\"\n" +
+	"\fentry_proofs\x18\xaa\x01 \x03(\fR\ventryProofs\"\xd1\x06\n" +
 	"\x0fRegistryCommand\x12!\n" +
 	"\vboard_entry\x18\x01 \x01(\fH\x00R\n" +
 	"boardEntry\x12H\n" +
@@ -1186,8 +1388,16 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\rcovered_start\x18\t \x01(\v2$.tuvalo.peer.v1.RegistryCoveredStartH\x00R\fcoveredStart\x12Q\n" +
 	"\x0fcovered_dealing\x18\n" +
 	" \x01(\v2&.tuvalo.peer.v1.RegistryCoveredDealingH\x00R\x0ecoveredDealing\x12;\n" +
-	"\arestore\x18\v \x01(\v2\x1f.tuvalo.peer.v1.RegistryRestoreH\x00R\arestoreB\x06\n" +
-	"\x04kind\"p\n" +
+	"\arestore\x18\v \x01(\v2\x1f.tuvalo.peer.v1.RegistryRestoreH\x00R\arestore\x12*\n" +
+	"\x0frequest_sharing\x18\xaa\x01 \x01(\bH\x00R\x0erequestSharing\x12L\n" +
+	"\rstart_sharing\x18\xab\x01 \x01(\v2$.tuvalo.peer.v1.RegistrySharingStartH\x00R\fstartSharing\x12&\n" +
+	"\rprune_sharing\x18\xac\x01 \x01(\x04H\x00R\fpruneSharingB\x06\n" +
+	"\x04kind\"\xc4\x01\n" +
+	"\x14RegistrySharingStart\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x129\n" +
+	"\bcoverage\x18\x03 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\x124\n" +
+	"\bprevious\x18\x04 \x01(\v2\x18.tuvalo.v1.EndorsedEpochR\bprevious\"p\n" +
 	"\x0fRegistryRestore\x12<\n" +
 	"\tpublished\x18\x01 \x01(\v2\x1e.tuvalo.peer.v1.ScheduleUpdateR\tpublished\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
@@ -1207,7 +1417,7 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xcf\x04\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\"\x97\x06\n" +
 	"\x0eRegistryHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
@@ -1225,7 +1435,11 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\x0fproposal_hashes\x18\v \x03(\fR\x0eproposalHashes\x12#\n" +
 	"\rboard_version\x18\f \x01(\rR\fboardVersion\x12!\n" +
 	"\fis_restoring\x18\r \x01(\bR\visRestoring\x12+\n" +
-	"\x11disputing_keypers\x18\x14 \x03(\fR\x10disputingKeypers\"\xcb\x02\n" +
+	"\x11disputing_keypers\x18\x14 \x03(\fR\x10disputingKeypers\x12:\n" +
+	"\bsharings\x18\xaa\x01 \x03(\v2\x1d.tuvalo.peer.v1.RegistryEpochR\bsharings\x12\"\n" +
+	"\flast_sharing\x18\xab\x01 \x01(\x04R\vlastSharing\x123\n" +
+	"\x15sharing_failure_count\x18\xac\x01 \x01(\rR\x13sharingFailureCount\x121\n" +
+	"\x14is_sharing_requested\x18\xad\x01 \x01(\bR\x12isSharingRequested\"\x82\x03\n" +
 	"\rRegistryEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12*\n" +
@@ -1234,7 +1448,8 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"last_round\x18\x04 \x01(\x04R\tlastRound\x124\n" +
 	"\rerasure_votes\x18\x05 \x03(\v2\x0f.tuvalo.v1.VoteR\ferasureVotes\x129\n" +
 	"\bcoverage\x18\x06 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\x12A\n" +
-	"\x0frestored_record\x18\a \x01(\v2\x18.tuvalo.v1.EndorsedEpochR\x0erestoredRecord\"_\n" +
+	"\x0frestored_record\x18\a \x01(\v2\x18.tuvalo.v1.EndorsedEpochR\x0erestoredRecord\x125\n" +
+	"\bprevious\x18\xaa\x01 \x01(\v2\x18.tuvalo.v1.EndorsedEpochR\bprevious\"_\n" +
 	"\x10RegistryProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\fR\bproposer\x12/\n" +
 	"\x06change\x18\x02 \x01(\v2\x17.tuvalo.v1.RosterChangeR\x06changeB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
@@ -1251,7 +1466,7 @@ func file_tuvalo_peer_v1_board_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_board_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_board_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tuvalo_peer_v1_board_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tuvalo_peer_v1_board_proto_goTypes = []any{
 	(*BoardHead)(nil),               // 0: tuvalo.peer.v1.BoardHead
 	(*BoardSummary)(nil),            // 1: tuvalo.peer.v1.BoardSummary
@@ -1259,50 +1474,57 @@ var file_tuvalo_peer_v1_board_proto_goTypes = []any{
 	(*BoardRequest)(nil),            // 3: tuvalo.peer.v1.BoardRequest
 	(*BoardResponse)(nil),           // 4: tuvalo.peer.v1.BoardResponse
 	(*RegistryCommand)(nil),         // 5: tuvalo.peer.v1.RegistryCommand
-	(*RegistryRestore)(nil),         // 6: tuvalo.peer.v1.RegistryRestore
-	(*RegistryCoveredStart)(nil),    // 7: tuvalo.peer.v1.RegistryCoveredStart
-	(*RegistryCoveredDealing)(nil),  // 8: tuvalo.peer.v1.RegistryCoveredDealing
-	(*RegistryErasureVote)(nil),     // 9: tuvalo.peer.v1.RegistryErasureVote
-	(*RegistryAssign)(nil),          // 10: tuvalo.peer.v1.RegistryAssign
-	(*RegistryHeader)(nil),          // 11: tuvalo.peer.v1.RegistryHeader
-	(*RegistryEpoch)(nil),           // 12: tuvalo.peer.v1.RegistryEpoch
-	(*RegistryProposal)(nil),        // 13: tuvalo.peer.v1.RegistryProposal
-	(*v1.Vote)(nil),                 // 14: tuvalo.v1.Vote
-	(*v1.ProposeRosterRequest)(nil), // 15: tuvalo.v1.ProposeRosterRequest
-	(*v1.ApproveRosterRequest)(nil), // 16: tuvalo.v1.ApproveRosterRequest
-	(*ScheduleUpdate)(nil),          // 17: tuvalo.peer.v1.ScheduleUpdate
-	(*v1.SignedAssignment)(nil),     // 18: tuvalo.v1.SignedAssignment
-	(*ScheduleErasure)(nil),         // 19: tuvalo.peer.v1.ScheduleErasure
-	(*v1.EndorsedEpoch)(nil),        // 20: tuvalo.v1.EndorsedEpoch
-	(*v1.RosterChange)(nil),         // 21: tuvalo.v1.RosterChange
+	(*RegistrySharingStart)(nil),    // 6: tuvalo.peer.v1.RegistrySharingStart
+	(*RegistryRestore)(nil),         // 7: tuvalo.peer.v1.RegistryRestore
+	(*RegistryCoveredStart)(nil),    // 8: tuvalo.peer.v1.RegistryCoveredStart
+	(*RegistryCoveredDealing)(nil),  // 9: tuvalo.peer.v1.RegistryCoveredDealing
+	(*RegistryErasureVote)(nil),     // 10: tuvalo.peer.v1.RegistryErasureVote
+	(*RegistryAssign)(nil),          // 11: tuvalo.peer.v1.RegistryAssign
+	(*RegistryHeader)(nil),          // 12: tuvalo.peer.v1.RegistryHeader
+	(*RegistryEpoch)(nil),           // 13: tuvalo.peer.v1.RegistryEpoch
+	(*RegistryProposal)(nil),        // 14: tuvalo.peer.v1.RegistryProposal
+	(*v1.Vote)(nil),                 // 15: tuvalo.v1.Vote
+	(*v1.ProposeRosterRequest)(nil), // 16: tuvalo.v1.ProposeRosterRequest
+	(*v1.ApproveRosterRequest)(nil), // 17: tuvalo.v1.ApproveRosterRequest
+	(*v1.EndorsedEpoch)(nil),        // 18: tuvalo.v1.EndorsedEpoch
+	(*ScheduleUpdate)(nil),          // 19: tuvalo.peer.v1.ScheduleUpdate
+	(*v1.SignedAssignment)(nil),     // 20: tuvalo.v1.SignedAssignment
+	(*ScheduleErasure)(nil),         // 21: tuvalo.peer.v1.ScheduleErasure
+	(*v1.RosterChange)(nil),         // 22: tuvalo.v1.RosterChange
 }
 var file_tuvalo_peer_v1_board_proto_depIdxs = []int32{
 	1,  // 0: tuvalo.peer.v1.BoardHead.boards:type_name -> tuvalo.peer.v1.BoardSummary
-	2,  // 1: tuvalo.peer.v1.BoardSummary.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	2,  // 2: tuvalo.peer.v1.BoardResponse.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	9,  // 3: tuvalo.peer.v1.RegistryCommand.erasure_vote:type_name -> tuvalo.peer.v1.RegistryErasureVote
-	10, // 4: tuvalo.peer.v1.RegistryCommand.assign:type_name -> tuvalo.peer.v1.RegistryAssign
-	14, // 5: tuvalo.peer.v1.RegistryCommand.assignment_vote:type_name -> tuvalo.v1.Vote
-	15, // 6: tuvalo.peer.v1.RegistryCommand.propose_roster:type_name -> tuvalo.v1.ProposeRosterRequest
-	16, // 7: tuvalo.peer.v1.RegistryCommand.approve_roster:type_name -> tuvalo.v1.ApproveRosterRequest
-	7,  // 8: tuvalo.peer.v1.RegistryCommand.covered_start:type_name -> tuvalo.peer.v1.RegistryCoveredStart
-	8,  // 9: tuvalo.peer.v1.RegistryCommand.covered_dealing:type_name -> tuvalo.peer.v1.RegistryCoveredDealing
-	6,  // 10: tuvalo.peer.v1.RegistryCommand.restore:type_name -> tuvalo.peer.v1.RegistryRestore
-	17, // 11: tuvalo.peer.v1.RegistryRestore.published:type_name -> tuvalo.peer.v1.ScheduleUpdate
-	2,  // 12: tuvalo.peer.v1.RegistryCoveredStart.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	14, // 13: tuvalo.peer.v1.RegistryErasureVote.vote:type_name -> tuvalo.v1.Vote
-	12, // 14: tuvalo.peer.v1.RegistryHeader.epochs:type_name -> tuvalo.peer.v1.RegistryEpoch
-	18, // 15: tuvalo.peer.v1.RegistryHeader.pending:type_name -> tuvalo.v1.SignedAssignment
-	19, // 16: tuvalo.peer.v1.RegistryHeader.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
-	14, // 17: tuvalo.peer.v1.RegistryEpoch.erasure_votes:type_name -> tuvalo.v1.Vote
-	2,  // 18: tuvalo.peer.v1.RegistryEpoch.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	20, // 19: tuvalo.peer.v1.RegistryEpoch.restored_record:type_name -> tuvalo.v1.EndorsedEpoch
-	21, // 20: tuvalo.peer.v1.RegistryProposal.change:type_name -> tuvalo.v1.RosterChange
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	1,  // 1: tuvalo.peer.v1.BoardHead.sharings:type_name -> tuvalo.peer.v1.BoardSummary
+	2,  // 2: tuvalo.peer.v1.BoardSummary.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	2,  // 3: tuvalo.peer.v1.BoardResponse.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	10, // 4: tuvalo.peer.v1.RegistryCommand.erasure_vote:type_name -> tuvalo.peer.v1.RegistryErasureVote
+	11, // 5: tuvalo.peer.v1.RegistryCommand.assign:type_name -> tuvalo.peer.v1.RegistryAssign
+	15, // 6: tuvalo.peer.v1.RegistryCommand.assignment_vote:type_name -> tuvalo.v1.Vote
+	16, // 7: tuvalo.peer.v1.RegistryCommand.propose_roster:type_name -> tuvalo.v1.ProposeRosterRequest
+	17, // 8: tuvalo.peer.v1.RegistryCommand.approve_roster:type_name -> tuvalo.v1.ApproveRosterRequest
+	8,  // 9: tuvalo.peer.v1.RegistryCommand.covered_start:type_name -> tuvalo.peer.v1.RegistryCoveredStart
+	9,  // 10: tuvalo.peer.v1.RegistryCommand.covered_dealing:type_name -> tuvalo.peer.v1.RegistryCoveredDealing
+	7,  // 11: tuvalo.peer.v1.RegistryCommand.restore:type_name -> tuvalo.peer.v1.RegistryRestore
+	6,  // 12: tuvalo.peer.v1.RegistryCommand.start_sharing:type_name -> tuvalo.peer.v1.RegistrySharingStart
+	2,  // 13: tuvalo.peer.v1.RegistrySharingStart.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	18, // 14: tuvalo.peer.v1.RegistrySharingStart.previous:type_name -> tuvalo.v1.EndorsedEpoch
+	19, // 15: tuvalo.peer.v1.RegistryRestore.published:type_name -> tuvalo.peer.v1.ScheduleUpdate
+	2,  // 16: tuvalo.peer.v1.RegistryCoveredStart.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	15, // 17: tuvalo.peer.v1.RegistryErasureVote.vote:type_name -> tuvalo.v1.Vote
+	13, // 18: tuvalo.peer.v1.RegistryHeader.epochs:type_name -> tuvalo.peer.v1.RegistryEpoch
+	20, // 19: tuvalo.peer.v1.RegistryHeader.pending:type_name -> tuvalo.v1.SignedAssignment
+	21, // 20: tuvalo.peer.v1.RegistryHeader.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
+	13, // 21: tuvalo.peer.v1.RegistryHeader.sharings:type_name -> tuvalo.peer.v1.RegistryEpoch
+	15, // 22: tuvalo.peer.v1.RegistryEpoch.erasure_votes:type_name -> tuvalo.v1.Vote
+	2,  // 23: tuvalo.peer.v1.RegistryEpoch.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	18, // 24: tuvalo.peer.v1.RegistryEpoch.restored_record:type_name -> tuvalo.v1.EndorsedEpoch
+	18, // 25: tuvalo.peer.v1.RegistryEpoch.previous:type_name -> tuvalo.v1.EndorsedEpoch
+	22, // 26: tuvalo.peer.v1.RegistryProposal.change:type_name -> tuvalo.v1.RosterChange
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_board_proto_init() }
@@ -1324,6 +1546,9 @@ func file_tuvalo_peer_v1_board_proto_init() {
 		(*RegistryCommand_CoveredStart)(nil),
 		(*RegistryCommand_CoveredDealing)(nil),
 		(*RegistryCommand_Restore)(nil),
+		(*RegistryCommand_RequestSharing)(nil),
+		(*RegistryCommand_StartSharing)(nil),
+		(*RegistryCommand_PruneSharing)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1331,7 +1556,7 @@ func file_tuvalo_peer_v1_board_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_board_proto_rawDesc), len(file_tuvalo_peer_v1_board_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

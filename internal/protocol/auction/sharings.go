@@ -1,0 +1,72 @@
+package auction
+
+import (
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// NeededSharing is a sharing from which a key share may still be computed.
+type NeededSharing struct {
+	*network.VerifiedEpoch
+	// Previous is the sharing that was reshared to make this one, or nil if a DKG made it.
+	Previous *network.VerifiedEpoch
+	// LastLock is the last unreleased lock that names the sharing, or 0.
+	LastLock LockNumber
+}
+
+// Sharings is an immutable summary of the long-term keys in a State. The zero value is that of the empty log.
+type Sharings struct {
+	// HeadIndex and HeadHash are as State.GetHead.
+	HeadIndex uint64
+	HeadHash  network.Hash
+	// LastEpoch is the highest epoch in the log. The log never takes a lower one.
+	LastEpoch network.Epoch
+	// Newest is the key for new auctions.
+	Newest Key
+	// Successor and Unshared are as State.GetHandover.
+	Successor *network.Roster
+	Unshared  []Key
+	// Needed is in ascending order.
+	Needed []NeededSharing
+}
+
+// GetSharings returns the summary for a reader that counts the locks through released as released.
+func (s *State) GetSharings(released LockNumber) *Sharings {
+	summary := &Sharings{HeadIndex: s.head.Index, HeadHash: s.hash, LastEpoch: s.keyring.lastEpoch}
+	if len(s.sharings) == 0 {
+		return summary
+	}
+	live := s.ListLiveKeys()
+	summary.Newest = live[len(live)-1]
+	summary.Successor, summary.Unshared = s.GetHandover()
+	lastLocks := map[network.Epoch]LockNumber{}
+	for _, key := range live {
+		lastLocks[key.Sharing.Record.Epoch] = 0
+	}
+	for _, lock := range s.locks[min(released, LockNumber(len(s.locks))):] {
+		lastLocks[lock.Epoch] = lock.Number
+	}
+	previous := map[network.G1]*network.VerifiedEpoch{}
+	for _, sharing := range s.sharings {
+		if lastLock, isNeeded := lastLocks[sharing.Record.Epoch]; isNeeded {
+			summary.Needed = append(summary.Needed, NeededSharing{sharing, previous[sharing.Record.PublicKey], lastLock})
+		}
+		previous[sharing.Record.PublicKey] = sharing
+	}
+	return summary
+}
+
+// FindNeeded returns nil unless the log has epoch and still needs it.
+func (s *Sharings) FindNeeded(epoch network.Epoch) *NeededSharing {
+	if index := slices.IndexFunc(s.Needed, func(sharing NeededSharing) bool { return sharing.Record.Epoch == epoch }); index >= 0 {
+		return &s.Needed[index]
+	}
+	return nil
+}
+
+// IsObsolete reports whether the shares and the board of epoch may be erased. No later record makes it needed
+// again, so the answer is also safe for a copy of the log that is behind.
+func (s *Sharings) IsObsolete(epoch network.Epoch) bool {
+	return epoch <= s.LastEpoch && s.FindNeeded(epoch) == nil
+}
