@@ -74,7 +74,7 @@ func (q *commandQueue) serveCommand(ctx context.Context, from network.Identity, 
 
 func (q *commandQueue) addRequest(sender network.Identity, command auction.SignedCommand) (*request, error) {
 	added := &request{sender, command, make(chan error, 1)}
-	if grant, err := (credential.Credential{SignedGrant: command.SignedGrant}).ReadGrant(); err == nil {
+	if grant, err := credential.ParseGrant(command.SignedGrant); err == nil {
 		if isRevoked, err := q.IsRevoked(command.MarketID, grant.ID); err != nil {
 			return nil, err
 		} else if isRevoked {

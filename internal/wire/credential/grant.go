@@ -202,15 +202,15 @@ func ReadClaimedGrant(bearer string) Grant {
 	if !isDelegated {
 		return Grant{Name: RootName}
 	}
-	grant, err := parseGrant(signedGrant)
+	grant, err := ParseGrant(signedGrant)
 	if err != nil {
 		return Grant{}
 	}
 	return Grant{Name: grant.Name, ID: grant.ID}
 }
 
-// parseGrant verifies no signature.
-func parseGrant(signed string) (Grant, error) {
+// ParseGrant verifies no signature.
+func ParseGrant(signed string) (Grant, error) {
 	var claims grantClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(signed, &claims); err != nil {
 		return Grant{}, fmt.Errorf("read the credential's grant: %w", err)
@@ -276,7 +276,7 @@ func (c Credential) ReadGrant() (Grant, error) {
 	if c.SignedGrant == "" {
 		return Grant{Name: RootName, ID: ID(identity), Issuer: identity}, nil
 	}
-	grant, err := parseGrant(c.SignedGrant)
+	grant, err := ParseGrant(c.SignedGrant)
 	if err == nil && grant.ID != ID(identity) {
 		err = fmt.Errorf("the grant is for key %s, but the credential has key %s", network.Identity(grant.ID), identity)
 	}
