@@ -385,6 +385,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A restore from very recent copies could change a round that had been served](bugs/round-served-before-the-registry-knew.md)
 - [Rounds stayed undecided after an outage of both groups, and at a network's start](bugs/rounds-that-nobody-decided.md)
 - [A salvage made empty rounds unreadable, although their anchors showed them empty](bugs/salvage-loses-empty-rounds.md)
+- [Each gateway sent the operator to another for a salvage](bugs/salvage-advice-goes-in-circles.md)
 - [A salvage lost rounds whose bids existed](bugs/salvage-loses-rounds.md)
 - [A salvage could lose an anchor without a mark](bugs/salvage-misses-late-anchors.md)
 - [Read errors made gateways overwrite intact history](bugs/salvage-over-read-errors.md)

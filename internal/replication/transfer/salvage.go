@@ -12,6 +12,7 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
@@ -145,12 +146,18 @@ func (r *Repairer) checkNewestLog(ctx context.Context, pins map[uint64]*pinnedIn
 	if _, isCurrent := r.group.GetProgress(); isCurrent {
 		return nil
 	}
-	_, own := r.store.GetLog().GetBounds()
 	for _, pinned := range pins {
 		for _, source := range pinned.sources {
-			if last, err := r.findLastEntry(ctx, source, pinned.applied); err != nil {
+			if source == r.self {
+				continue
+			}
+			fetchEntry := func(index uint64) ([]*raftpb.Entry, error) {
+				return r.FetchEntries(ctx, source, index, raftlog.Position{Index: index})
+			}
+			applied := raftlog.Position{Term: pinned.applied.GetTerm(), Index: pinned.applied.GetIndex()}
+			if isNewer, err := hasNewerCommands(fetchEntry, applied, r.store.GetLog()); err != nil {
 				return err
-			} else if source != r.self && last.Compare(own) > 0 {
+			} else if isNewer {
 				return fmt.Errorf("%s has a newer log than this node; run the command there", source)
 			}
 		}
@@ -158,20 +165,36 @@ func (r *Repairer) checkNewestLog(ctx context.Context, pins map[uint64]*pinnedIn
 	return nil
 }
 
-// findLastEntry bisects the log of source behind applied.
-func (r *Repairer) findLastEntry(
-	ctx context.Context, source network.Identity, applied *peerpb.ReplicationAppliedState,
-) (last raftlog.Position, err error) {
-	last = raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}
-	sort.Search(math.MaxInt32, func(offset int) bool {
-		index := applied.GetIndex() + 1 + uint64(offset)
-		entries, fetchErr := r.FetchEntries(ctx, source, index, raftlog.Position{Index: index})
-		if err = cmp.Or(err, fetchErr); len(entries) > 0 {
-			last = raftlog.Position{Term: entries[0].GetTerm(), Index: index}
-		}
+// hasNewerCommands reports whether another replica's log is newer than own, and has a command or an applied entry that own lacks.
+// Replicas that restart for repairs keep electing leaders, whose empty entries would make each log outdated in turn.
+// fetchEntry returns the other log's entry at an index after applied, or none beyond its end.
+func hasNewerCommands(fetchEntry func(index uint64) ([]*raftpb.Entry, error), applied raftlog.Position, own *raftlog.Log) (bool, error) {
+	var err error
+	entryCount := sort.Search(math.MaxInt32, func(offset int) bool {
+		entries, fetchErr := fetchEntry(applied.Index + 1 + uint64(offset))
+		err = cmp.Or(err, fetchErr)
 		return len(entries) == 0
 	})
-	return last, err
+	if err != nil {
+		return false, err
+	}
+	_, ownLast := own.GetBounds()
+	isMissing := func(position raftlog.Position) bool { return !own.HasEntry(position.Index, position.Term) }
+	lastIndex := applied.Index + uint64(entryCount)
+	for index := lastIndex; index > applied.Index; index-- {
+		entries, err := fetchEntry(index)
+		if err != nil || len(entries) == 0 {
+			return true, err
+		}
+		position := raftlog.Position{Term: entries[0].GetTerm(), Index: index}
+		if index == lastIndex && position.Compare(ownLast) <= 0 || !isMissing(position) {
+			return false, nil
+		}
+		if entries[0].GetType() != raftpb.EntryNormal || len(entries[0].GetData()) > 0 {
+			return true, nil
+		}
+	}
+	return isMissing(applied) && (entryCount > 0 || applied.Compare(ownLast) > 0), nil
 }
 
 // checkPins fails if a source has restarted its replica, because its failed reads would otherwise pass for damage.
