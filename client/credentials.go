@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -136,6 +137,7 @@ func (e *Exchange) RevokeCredential(ctx context.Context, id CredentialID) error 
 // RotateRootKey proposes next as the exchange's root key, which ends the current one with all its
 // credentials and tokens. With the current root as key the change commits at once. With a keyper's
 // identity key it is one of the threshold of approvals that replace a lost or stolen root.
+// It succeeds once a majority of each market's gateways has stored the change, and may be repeated until then.
 func (c *Client) RotateRootKey(ctx context.Context, key ed25519.PrivateKey, next network.Identity) (RosterProposal, error) {
 	if _, err := c.ListRosterProposals(ctx); err != nil {
 		return RosterProposal{}, err
@@ -146,10 +148,16 @@ func (c *Client) RotateRootKey(ctx context.Context, key ed25519.PrivateKey, next
 	if err := errors.Join(next.Validate(), chain.CheckSuccessor(&roster)); err != nil {
 		return RosterProposal{}, err
 	}
-	if next == chain.GetExchange() {
-		return RosterProposal{}, fmt.Errorf("%s is already the exchange's root key", next)
+	if next != chain.GetExchange() {
+		return c.ApproveRoster(ctx, key, &roster)
 	}
-	return c.ApproveRoster(ctx, key, &roster)
+	// An earlier call may have committed the rotation, and failed before the gateways had stored it.
+	for _, change := range slices.Backward(chain.GetChangesAfter(0)) {
+		if previous, err := chain.GetRoster(change.Roster.Version - 1); err == nil && previous.Exchange != next {
+			return c.ApproveRoster(ctx, key, &change.Roster)
+		}
+	}
+	return RosterProposal{}, fmt.Errorf("%s is already the exchange's root key", next)
 }
 
 // checkRootKey asks the network only for a key that the known rosters do not name.

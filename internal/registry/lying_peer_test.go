@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -129,8 +129,40 @@ func TestReturningNodeDetectsAMixtureOfTwoLostHistories(t *testing.T) {
 	first, last := c.signEntry(0, getFirstRound(0)), c.signEntry(2, getFirstRound(2))
 	registry.startFollowerWithEntries(3, first, c.signEntryOfEpoch(1, round, 1), last)
 	gateway.startFollowerWithEntries(1, first, c.signEntryOfEpoch(1, round, 2), last)
-	served := c.waitForServedAssignment(gateway, round)
-	knownbug.ExpectFailure(t, "a mark confirms every earlier assignment that a registry node once supplied", func(t require.TestingT) {
-		require.EqualValues(t, 1, served.Epoch)
+	require.EqualValues(t, 1, c.waitForServedAssignment(gateway, round).Epoch)
+}
+
+// The keyper has the registry's last assignment, but the one before it is of the other history.
+func TestKeyperWithAnotherEarlierAssignmentIsNoHolder(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	registry, holder, other, round := c.registries[0], c.keypers[0], c.keypers[1], getFirstRound(1)
+	first, last := c.signEntry(0, getFirstRound(0)), c.signEntry(2, getFirstRound(2))
+	registry.startFollowerWithEntries(1, first, c.signEntryOfEpoch(1, round, 1), last)
+	holder.startFollowerWithEntries(1, first, c.signEntryOfEpoch(1, round, 1), last)
+	other.startFollowerWithEntries(1, first, c.signEntryOfEpoch(1, round, 2), last)
+	sendCopy := registry.follower.NewCopyCall(registry.follower.GetHead(), nil)
+	var err error
+	c.WaitUntil("the holder's answer", func() bool {
+		_, err = sendCopy(t.Context(), holder.runtime.Mesh.GetSelf())
+		return err == nil
 	})
+	c.WaitUntil("the other keyper's answer", func() bool {
+		_, err = sendCopy(t.Context(), other.runtime.Mesh.GetSelf())
+		return err == nil || strings.Contains(err.Error(), "contradict")
+	})
+	require.ErrorContains(t, err, "assignment 1")
+}
+
+// The gateway lacks assignment 1, which it knows to be confirmed. Only a registry node with the other history is left to supply it.
+func TestStaleRegistryNodeFillsNoConfirmedGap(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	registry, gateway, round := c.registries[0], c.gateways[0], getFirstRound(1)
+	first, last := c.signEntry(0, getFirstRound(0)), c.signEntry(2, getFirstRound(2))
+	gateway.startFollowerWithEntries(3, first, last)
+	registry.startFollowerWithEntries(1, first, c.signEntryOfEpoch(1, round, 2), last)
+	c.WaitUntil("the gateway's files", func() bool { return gateway.getStoredEntryCount() == 3 })
+	served, err := gateway.fetchAssignment(round)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "epoch %d is served", served.Epoch)
 }

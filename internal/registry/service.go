@@ -201,6 +201,9 @@ func (s *server) waitForFormerRootKey(ctx context.Context, version uint64) error
 	if err := s.follower.WaitSuperseded(waitContext, previous); err != nil {
 		return err
 	}
+	if err := s.follower.CopyRosterToGateways(waitContext, version); err != nil {
+		return err
+	}
 	// A gateway that is cut off serves reads until its last probe is too old.
 	wakeup.Sleep(ctx, credential.MaxStaleness)
 	return ctx.Err()

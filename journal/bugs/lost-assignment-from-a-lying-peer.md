@@ -29,6 +29,15 @@ The lost entry must fit between its neighbours' rounds and epochs.
 
 The record is a file that is written before the entry, because a restart would otherwise forget it. It also lists the refuted assignments, so that a liar who always answers first causes only one restart.
 
-**Open: a mixture of two lost histories.** Two restores each lose unconfirmed assignments with the same indexes and rounds. A liar then gives the registry the start of one history and the end of the other, and no keyper contradicts either.
-A node that returns with the second history has the same last assignment, and serves its own earlier ones. `TestReturningNodeDetectsAMixtureOfTwoLostHistories` is the expected failure; it starts from the mixed registry.
-Comparing every entry that a mark newly covers, also in a confirmation's second step, would close it. That is not built.
+**A mixture of two lost histories.** Two restores each lose unconfirmed assignments with the same indexes and rounds. A liar then gives the registry the start of one history and the end of the other, and no keyper contradicts either.
+A node that returned with the second history had the same last assignment, and served its own earlier ones. So "a registry node supplied it" is not enough; that node must have confirmed it.
+
+| Option | Result |
+|---|---|
+| Confirm one assignment at a time | Not built. Every hash would then cover its own entry, but a node that missed two marks would still need a comparison |
+| A mark lists short hashes of its last 16 assignments | Not built. An outage of the keypers leaves any number unconfirmed |
+| Every unconfirmed entry counts as relayed | Not built. Keypers confirm no relayed entry, so a new one could never be confirmed |
+| **Compare the unconfirmed entries that a mark or a copy request covers, except the last** | Chosen (`covered.go`). The hourly path has one unconfirmed entry, and so no further call. A start costs one call per 16 entries |
+
+An entry that fills a gap below the node's mark also counts as relayed, unless its supplier has confirmed it. `TestReturningNodeDetectsAMixtureOfTwoLostHistories`, `TestKeyperWithAnotherEarlierAssignmentIsNoHolder`
+and `TestStaleRegistryNodeFillsNoConfirmedGap` failed before; they start from the mixed registry.

@@ -1,7 +1,5 @@
 # A restored registry revived a replaced root key
 
-Fixed for a minority of a market's gateways, and open for a majority.
-
 **How it showed.** It was found by reading the other users of the probe after [a similar bug](restored-registry-denied-rounds.md). A gateway is cut off during `credential rotate-root`.
 A registry majority is then restored to before the rotation, and neither reaches a node that has the new roster. In a test, the gateway served a round's bid to the former key.
 
@@ -16,13 +14,16 @@ The request is the released schedule fetch. `recoverytest.TestRestoredRegistryDo
 | Ask the reachable keypers, with a timeout | Gains little: every node announces its roster version on each new connection |
 | **Ask a majority of the market's gateways** | Chosen. Promise 8 assumes that majority anyway |
 
-## What remains
+## A stale majority, and a restored holder
 
-If a majority of the gateways in the stale gateway's roster has missed the rotation too, or is restored as well, the former key and its credentials work until one of them reaches a node with the new roster.
-`recoverytest.TestRestoredRegistryDoesNotReviveTheFormerRootKeyAtAStaleGatewayMajority` is the expected failure.
+If a majority of the gateways missed the rotation, they have the same disks and messages as after a plain restart of the registry without keypers, where promise 8 makes them open rounds for that key.
+No check at the gateway can keep both, so such a rotation must not be acknowledged. `waitForFormerRootKey` now also waits until a majority of each market's gateways has synced the roster.
 
-Those nodes have the same disks and messages as after a plain restart of the registry without keypers, where promise 8 makes them open rounds for that key. So no check at the gateway can keep both.
+The cost is that `rotate-root` reports an unknown outcome while a market lacks its majority, although the rotation is committed and takes effect at every gateway that hears of it.
+Repeating the call used to fail with "already the exchange's root key", which an operator would take for success. It now repeats the approval, and so the wait. Gateways of wire level 4 count without the call.
 
-**Plan.** `waitForFormerRootKey` also waits until a majority of each market's gateways has synced the roster, with `NewCopyCall`. An acknowledged rotation then survives every restore that spares the gateways.
-It is not built: one stopped market would make `rotate-root` report `unavailable` for a committed rotation, and gateways of wire level 4 lack that call.
-A restore of both groups needs the first option, and so a narrower promise 8.
+**Wrong guess.** We expected a restore of both groups to remain open, and wrote its expected failure. The bug did not show: a restarted gateway serves nothing until a current registry names its generation.
+But such a gateway did answer the roster fetch of a running, stale one, and so completed its majority. The case "minority and a restored holder" served the bid.
+A gateway now counts only once a current registry majority has answered its probe. It could serve nothing before that, so promise 8 is unchanged.
+
+The test's case "majority" failed before the first change, and that case before the second.

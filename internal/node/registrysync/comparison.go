@@ -113,12 +113,12 @@ func (f *Follower) readLog(first uint64) *peerpb.ScheduleUpdate {
 }
 
 // acceptMatches accepts the assignments of batch that a registry node has too, and returns the others.
-// That node must have confirmed them, or have this node's last entry.
+// That node must have confirmed them. For one that this node's mark has yet to cover, it may instead have this node's last entry.
 func (f *Follower) acceptMatches(batch []network.Assignment, update *peerpb.ScheduleUpdate) (others []network.Assignment) {
 	f.updateMutex.Lock()
 	defer f.updateMutex.Unlock()
-	isSameHistory := update.ConfirmedCount == nil || update.GetMatchedCount() == f.GetEntryCount()
 	for _, own := range batch {
+		isSameHistory := update.ConfirmedCount == nil || update.GetMatchedCount() == f.GetEntryCount() && own.Index >= f.GetConfirmedMark().EntryCount
 		if other, _ := findAssignment(update, own.Index); other == own && (isSameHistory || own.Index < update.GetConfirmedCount()) {
 			f.store.relayed.remove(own)
 		} else {

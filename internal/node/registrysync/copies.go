@@ -20,7 +20,7 @@ type CopyCall = transport.CallFunc[*peerpb.ScheduleCopyResponse]
 func (f *Follower) SetLiftSource(isLifted func() bool) { f.isMinimumLifted = isLifted }
 
 // NewCopyCall returns a call that succeeds once its peer holds everything up to head, a result of GetHead, and proposal,
-// which may be nil. A keyper has then synced them. A registry node has them in memory, and syncs the proposal
+// which may be nil. A keyper or gateway has then synced them. A registry node has them in memory, and syncs the proposal
 // until it is current, because no keyper has that one. The peer may be this node.
 func (f *Follower) NewCopyCall(head *peerpb.ScheduleHead, proposal *schedule.Proposal) CopyCall {
 	request := &peerpb.ScheduleCopyRequest{
@@ -32,7 +32,7 @@ func (f *Follower) NewCopyCall(head *peerpb.ScheduleHead, proposal *schedule.Pro
 	call := transport.NewCall[peerpb.ScheduleCopyResponse](f.config.Mesh, transport.KindScheduleCopy, request)
 	return func(ctx context.Context, peer network.Identity) (*peerpb.ScheduleCopyResponse, error) {
 		if peer == f.config.Self {
-			return f.answerCopy(ctx, request)
+			return f.answerCopy(ctx, peer, request)
 		}
 		return call(ctx, peer)
 	}
@@ -48,19 +48,19 @@ func (f *Follower) serveCopy(ctx context.Context, from network.Identity, encoded
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := f.answerCopy(ctx, request)
+	response, err := f.answerCopy(ctx, from, request)
 	if err != nil {
 		return nil, err
 	}
 	return proto.Marshal(response)
 }
 
-func (f *Follower) answerCopy(ctx context.Context, request *peerpb.ScheduleCopyRequest) (*peerpb.ScheduleCopyResponse, error) {
+func (f *Follower) answerCopy(ctx context.Context, from network.Identity, request *peerpb.ScheduleCopyRequest) (*peerpb.ScheduleCopyResponse, error) {
 	response := &peerpb.ScheduleCopyResponse{IsCurrent: f.heads.isCurrent.Load(), IsMinimumLifted: f.isMinimumLifted()}
-	return response, f.storeCopy(ctx, request)
+	return response, f.storeCopy(ctx, from, request)
 }
 
-func (f *Follower) storeCopy(ctx context.Context, request *peerpb.ScheduleCopyRequest) error {
+func (f *Follower) storeCopy(ctx context.Context, from network.Identity, request *peerpb.ScheduleCopyRequest) error {
 	head, isRegistry := request.GetHead(), f.config.Role == network.RoleRegistry
 	if head.GetEntryCount() > 0 && len(head.GetAssignmentDigest()) == 0 {
 		return fmt.Errorf("head has no digest of assignment %d", head.GetEntryCount()-1)
@@ -76,6 +76,12 @@ func (f *Follower) storeCopy(ctx context.Context, request *peerpb.ScheduleCopyRe
 	})
 	if !isDecided {
 		return fmt.Errorf("store roster version %d and %d assignments: %w", head.GetRosterVersion(), head.GetEntryCount(), ctx.Err())
+	}
+	if err == nil && from != f.config.Self {
+		var conflict *network.Assignment
+		if conflict, err = f.findCoveredConflict(ctx, []network.Identity{from}, head.GetEntryCount(), false); conflict != nil {
+			err = fmt.Errorf("assignment %d: %w", conflict.Index, errConflict)
+		}
 	}
 	if err != nil || request.GetProposal() == nil {
 		return err

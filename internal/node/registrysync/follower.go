@@ -41,6 +41,9 @@ type Follower struct {
 	// view is replaced only under updateMutex.
 	view        atomic.Pointer[view]
 	updateMutex sync.Mutex
+	// unconfirmedImportCount counts the imported entries that no registry node has supplied as confirmed. It grows only under updateMutex.
+	unconfirmedImportCount atomic.Uint64
+
 	dkg         atomic.Pointer[tuvalov1.DkgStatus]
 	peerRosters atomic.Pointer[[]*network.Roster]
 

@@ -172,7 +172,7 @@ func (m *marks) recordHead(node network.Identity, head *peerpb.ScheduleHead) {
 	}
 }
 
-// run adopts the registry nodes' marks. It is a task because a comparison may read the disk.
+// run adopts the registry nodes' marks. It is a task because a comparison may read the disk, and call a peer.
 func (m *marks) run(ctx context.Context) error {
 	for {
 		m.mutex.Lock()
@@ -196,7 +196,7 @@ func (m *marks) run(ctx context.Context) error {
 			case isHeld && head.GetConfirmed() == nil:
 				m.raise(head.GetRosterVersion(), head.GetEntryCount())
 			case isHeld:
-				m.raise(head.GetConfirmed().GetRosterVersion(), head.GetConfirmed().GetEntryCount())
+				m.adoptMark(ctx, head.GetConfirmed())
 			}
 		}
 	}

@@ -41,20 +41,25 @@ func (f *Follower) SyncRoster(ctx context.Context) error {
 	return fmt.Errorf("%w, and %w", err, ErrRegistryNotCurrent)
 }
 
+// countUpToMajority calls peers until a majority has succeeded, or every call has ended.
+func countUpToMajority(ctx context.Context, peers []network.Identity, call transport.CallFunc[struct{}]) (successCount, majority int) {
+	majority = len(peers)/2 + 1
+	for result := range transport.CallAll(ctx, peers, call) {
+		if result.Err == nil {
+			if successCount++; successCount == majority {
+				break
+			}
+		}
+	}
+	return successCount, majority
+}
+
 // fetchGatewayRosters imports the rosters of a majority of the latest roster's gateways, of which this node may be one.
 func (f *Follower) fetchGatewayRosters(ctx context.Context) error {
 	for {
 		chain := f.GetChain()
 		gateways := convert.Map(chain.GetGateways(), func(member network.Member) network.Identity { return member.Identity })
-		answerCount, majority := 0, len(gateways)/2+1
-		for result := range transport.CallAll(ctx, gateways, f.fetchRosters) {
-			if result.Err == nil {
-				if answerCount++; answerCount == majority {
-					break
-				}
-			}
-		}
-		if answerCount < majority {
+		if answerCount, majority := countUpToMajority(ctx, gateways, f.fetchRosters); answerCount < majority {
 			return fmt.Errorf("%d gateways supplied their rosters, expected at least %d", answerCount, majority)
 		}
 		// An imported roster may list other gateways.
@@ -64,9 +69,12 @@ func (f *Follower) fetchGatewayRosters(ctx context.Context) error {
 	}
 }
 
-// fetchRosters returns once this node has the newest roster of peer, and fails only when ctx ends.
+// fetchRosters returns once this node has the newest roster of peer, or ctx ends.
+// A gateway counts only once a current registry has answered it, because it may have been restored too.
 func (f *Follower) fetchRosters(ctx context.Context, peer network.Identity) (struct{}, error) {
-	if peer == f.config.Self {
+	if peer == f.config.Self && !f.probes.hasCurrentResult.Load() {
+		return struct{}{}, ErrRegistryNotCurrent
+	} else if peer == f.config.Self {
 		return struct{}{}, nil
 	}
 	for {
@@ -78,7 +86,8 @@ func (f *Follower) fetchRosters(ctx context.Context, peer network.Identity) (str
 		update, err := transport.NewCall[peerpb.ScheduleUpdate](f.config.Mesh, transport.KindScheduleFetch, request)(ctx, peer)
 		if err == nil {
 			_, err = f.importResponse(peer, &peerpb.ScheduleUpdate{RosterChanges: update.GetRosterChanges()})
-			if update.GetHead().GetRosterVersion() <= f.GetChain().GetLatestRoster().Version {
+			isCurrent := update.GetIsCurrent() || update.ConfirmedCount == nil // A gateway of wire level 4 does not say.
+			if isCurrent && update.GetHead().GetRosterVersion() <= f.GetChain().GetLatestRoster().Version {
 				return struct{}{}, nil
 			}
 		}

@@ -2,10 +2,13 @@ package registrysync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -41,4 +44,29 @@ func (f *Follower) WaitSuperseded(ctx context.Context, roster *network.Roster) e
 		}
 	}
 	return fmt.Errorf("no registry majority serves roster version %d yet", roster.Version+1)
+}
+
+// CopyRosterToGateways returns once a majority of each market's gateways has synced the roster with version.
+// SyncRoster then finds it at every gateway, also after a restore of the registry.
+func (f *Follower) CopyRosterToGateways(ctx context.Context, version uint64) error {
+	sendCopy := f.NewCopyCall(&peerpb.ScheduleHead{RosterVersion: version}, nil)
+	copyToGateway := func(ctx context.Context, gateway network.Identity) (struct{}, error) {
+		for {
+			// A gateway of wire level 4 neither has the call nor asks its peers for rosters.
+			if _, err := sendCopy(ctx, gateway); err == nil || errors.Is(err, transport.ErrUnsupportedKind) {
+				return struct{}{}, nil
+			} else if !wakeup.Sleep(ctx, retryDelay) {
+				return struct{}{}, err
+			}
+		}
+	}
+	chain := f.GetChain()
+	for _, market := range chain.GetLatestRoster().ListMarkets() {
+		gateways := convert.Map(market.Gateways, func(member network.Member) network.Identity { return member.Identity })
+		if holderCount, majority := countUpToMajority(ctx, gateways, copyToGateway); holderCount < majority && len(gateways) > 0 {
+			return fmt.Errorf("%d gateways of market %q have stored roster version %d, expected at least %d; start the others and repeat the call",
+				holderCount, chain.SelectMarket(market.Name).GetMarketName(), version, majority)
+		}
+	}
+	return nil
 }

@@ -127,8 +127,14 @@ func (f *Follower) importUpdate(update *peerpb.ScheduleUpdate, isRelayed bool) (
 			break
 		}
 		var entry *network.ScheduleEntry
-		if entry, err = f.addEntry(&next, message, isRelayed); err != nil {
+		// A registry node that has not confirmed an entry may hold a lost history.
+		index := message.GetAssignment().GetIndex()
+		isUnconfirmed := update.ConfirmedCount != nil && index >= update.GetConfirmedCount()
+		if entry, err = f.addEntry(&next, message, isRelayed || isUnconfirmed && index < f.GetConfirmedMark().EntryCount); err != nil {
 			break
+		}
+		if isRelayed || isUnconfirmed {
+			f.unconfirmedImportCount.Add(1)
 		}
 		entries = append(entries, entry)
 	}

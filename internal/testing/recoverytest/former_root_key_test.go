@@ -18,7 +18,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -33,8 +32,10 @@ type lostRotation struct {
 	formerToken, nextToken string
 }
 
-// startWithLostRotation makes staleCount of three gateways miss the rotation. The others stay cut off after the restore.
-func startWithLostRotation(t *testing.T, staleCount int) *lostRotation {
+// startWithLostRotation cuts staleCount of three gateways off during the rotation. If those are a majority, the rotation must
+// fail until the second has returned. The gateways that have it stay cut off after the restore.
+// With restoresGateway, the second gateway is restored too, and then reaches the first.
+func startWithLostRotation(t *testing.T, staleCount int, restoresGateway bool) *lostRotation {
 	ctx := devnettest.NewContext(t)
 	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 3, EpochDuration: time.Hour})
 	cluster.StartNodes()
@@ -58,28 +59,44 @@ func startWithLostRotation(t *testing.T, staleCount int) *lostRotation {
 	l := &lostRotation{InProcessCluster: cluster, ctx: ctx, gateway: gateways[0], round: receipt.Round, formerToken: issueToken(cluster.ExchangeKey)}
 	l.waitForBid(t, l.formerToken)
 
-	backup := filepath.Join(t.TempDir(), "registry")
-	registry.Stop()
-	require.NoError(t, copyDisk(backup, registry.Config.DataDirectory))
+	backups, restored := t.TempDir(), []*devnettest.InProcessNode{registry}
+	if restoresGateway {
+		restored = append(restored, gateways[1])
+	}
+	devnettest.StopNodes(restored...)
 	isolateNodes(gateways[:staleCount])
-	registry.Start()
+	for _, node := range restored {
+		require.NoError(t, copyDisk(filepath.Join(backups, node.Name), node.Config.DataDirectory))
+		node.Start()
+	}
 	_, next, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
+	// The second attempt finds the rotation committed.
+	for attempt := 0; staleCount > 1 && attempt < 2; attempt++ {
+		attemptContext, cancel := context.WithTimeout(ctx, 8*time.Second)
+		_, err := connection.RotateRootKey(attemptContext, cluster.ExchangeKey, getIdentity(next))
+		cancel()
+		require.ErrorIs(t, err, client.ErrUnknownOutcome)
+		wait.Until(t, wait.NewCheck("the committed rotation", func() bool { return registry.Server.Runtime.GetStatus().GetRosterVersion() == 1 }))
+	}
+	staleCount = min(staleCount, 1)
+	isolateNodes(gateways[:staleCount])
 	proposal, err := connection.RotateRootKey(ctx, cluster.ExchangeKey, getIdentity(next))
 	require.NoError(t, err)
 	require.True(t, proposal.Committed)
 	l.nextToken = issueToken(next)
-	for _, gateway := range gateways[staleCount:] {
-		wait.Until(t, wait.NewCheck("the new roster at "+gateway.Name, func() bool { return gateway.Server.Runtime.GetStatus().GetRosterVersion() == 1 }))
-	}
 
-	devnettest.StopNodes(cluster.GetNodes(network.RoleRegistry, network.RoleKeyper)...)
-	require.NoError(t, os.RemoveAll(registry.Config.DataDirectory))
-	require.NoError(t, copyDisk(registry.Config.DataDirectory, backup))
+	devnettest.StopNodes(append(cluster.GetNodes(network.RoleKeyper), restored...)...)
+	for _, node := range restored {
+		require.NoError(t, os.RemoveAll(node.Config.DataDirectory))
+		require.NoError(t, copyDisk(node.Config.DataDirectory, filepath.Join(backups, node.Name)))
+	}
 	// No link between the two sides may be open while the partition changes.
 	isolateNodes(gateways)
-	isolateNodes(gateways[staleCount:])
-	registry.Start()
+	isolateNodes(gateways[staleCount+len(restored)-1:])
+	for _, node := range restored {
+		node.Start()
+	}
 	return l
 }
 
@@ -108,28 +125,27 @@ func (l *lostRotation) waitForBid(t *testing.T, token string) {
 
 func TestRestoredRegistryDoesNotReviveTheFormerRootKeyAtAStaleGateway(t *testing.T) {
 	t.Parallel()
-	l := startWithLostRotation(t, 1)
-	bids, err := l.openRound(l.formerToken)
-	require.Empty(t, bids)
-	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+	for name, test := range map[string]struct {
+		staleCount      int
+		restoresGateway bool
+	}{"minority": {1, false}, "majority": {2, false}, "minority and a restored holder": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := startWithLostRotation(t, test.staleCount, test.restoresGateway)
+			if test.restoresGateway {
+				wait.Until(t, wait.NewCheck("a link to the restored gateway", func() bool {
+					return l.gateway.Server.Runtime.Mesh.IsConnected(l.GetNodes(network.RoleGateway)[1].Server.Runtime.Mesh.GetSelf())
+				}))
+			}
+			bids, err := l.openRound(l.formerToken)
+			require.Empty(t, bids)
+			require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
 
-	// The keyper stays down, so the registry does not become current.
-	l.Links.Block(func(_, _ string) bool { return false })
-	l.waitForBid(t, l.nextToken)
-	_, err = l.openRound(l.formerToken)
-	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), err)
-}
-
-func TestRestoredRegistryDoesNotReviveTheFormerRootKeyAtAStaleGatewayMajority(t *testing.T) {
-	t.Parallel()
-	l := startWithLostRotation(t, 2)
-	var bids []*tuvalov1.OpenedBid
-	// A correct gateway stays unavailable, so the timeout is no failure.
-	_ = wait.Poll(time.Minute, func() (err error) {
-		bids, err = l.openRound(l.formerToken)
-		return err
-	})
-	knownbug.ExpectFailure(t, "the former root key reads bids while no reachable node knows of its rotation", func(t require.TestingT) {
-		require.Empty(t, bids)
-	})
+			// The keyper stays down, so the registry does not become current.
+			l.Links.Block(func(_, _ string) bool { return false })
+			l.waitForBid(t, l.nextToken)
+			_, err = l.openRound(l.formerToken)
+			require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), err)
+		})
+	}
 }
