@@ -21,6 +21,8 @@ func (c *checker) checkSubmissions() {
 			c.report("bid_after_key", "bid %x was acknowledged although it was sent %s after the key of round %d was seen", bid.ID, bid.SentAt.Sub(seenAt), bid.Round)
 		case bid.Outcome == OutcomeTooLate && bid.AnsweredAt.Add(c.ClockTolerance) < c.GetTriggerTime(bid.Round).Add(-c.CutoffMargin):
 			c.report("wrong_refusal", "bid %x was refused as too late before the cutoff of round %d", bid.ID, bid.Round)
+		case bid.IsRefusedAsMarked && !c.isMarked(bid.Round, bid.AnsweredAt):
+			c.report("wrong_refusal", "bid %x was refused because of a mark, but round %d has none", bid.ID, bid.Round)
 		case bid.Outcome == OutcomeRefused, bid.Outcome == OutcomeUnscheduled && !c.isAfterOutage(bid.AnsweredAt):
 			c.report("wrong_refusal", "bid %x for round %d: %s", bid.ID, bid.Round, bid.Error)
 		}

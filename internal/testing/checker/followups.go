@@ -85,7 +85,7 @@ func (c *checker) checkFollowUps() {
 				report("wrong_refusal", errors.New("an acknowledged bid that a recovery has lost was refused as too late"))
 			}
 		case followUp.Kind == FollowUpResubmission && !isStored && followUp.Refusal == RefusalIncompleteRoundClosed &&
-			c.countRecoveries(followUp.AnsweredAt) > 0:
+			c.isMarked(bid.Round, followUp.AnsweredAt):
 		case followUp.Kind == FollowUpResubmission && mayBeLost && !isStored && followUp.Refusal == RefusalRateLimited:
 		case followUp.Kind == FollowUpResubmission && isAcknowledged:
 			report("not_idempotent", fmt.Errorf("an acknowledged bid was refused: %s", followUp.Refusal))

@@ -135,6 +135,8 @@ type Bid struct {
 	ScheduledAt, SentAt, AnsweredAt Instant
 	Outcome                         Outcome
 	Error                           string
+	// IsRefusedAsMarked is set if a gateway answered with RefusalIncompleteRoundClosed.
+	IsRefusedAsMarked bool
 }
 
 // FollowUpKind is a question about a bid that was submitted before.

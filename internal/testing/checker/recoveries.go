@@ -88,6 +88,13 @@ func (c *checker) collectMarks() {
 	}
 }
 
+// isMarked reports whether a recovery precedes instant, and a signed root or the operator's report shows a mark of round.
+func (c *checker) isMarked(round network.Round, instant Instant) bool {
+	recoveries := c.Recoveries[:c.countRecoveries(instant)]
+	hasReported := func(recovery Recovery) bool { return slices.Contains(recovery.MarkedRounds, round) }
+	return len(recoveries) > 0 && (c.markedRounds[round] || slices.ContainsFunc(recoveries, hasReported))
+}
+
 // mayHaveChanged reports whether a recovery between two answers has marked round.
 func (c *checker) mayHaveChanged(round network.Round, earlier, later Instant) bool {
 	return c.markedRounds[round] && c.countRecoveries(earlier) != c.countRecoveries(later)

@@ -106,6 +106,12 @@ func TestEachRecoveryRuleFindsItsMutation(t *testing.T) {
 			followUp.Refusal, followUp.Gateway, followUp.Receipt = "", h.Gateways[0], &proof.Receipt{Round: 3, Epoch: 1, Trader: followUp.Bid.Trader, BidID: followUp.Bid.ID}
 			followUp.Receipt.Sign(gatewayKey, h.NetworkID, 0)
 		}},
+		"a bid that is refused for a mark that its round lacks": {[]string{"wrong_refusal"}, func(h *History) {
+			h.Bids = append(h.Bids, Bid{Round: 1, Outcome: OutcomeTooLate, IsRefusedAsMarked: true, AnsweredAt: h.FollowUps[1].AnsweredAt})
+		}},
+		"a resubmission that is refused for a mark that its round lacks": {[]string{"wrong_refusal"}, func(h *History) {
+			h.FollowUps[1].Bid = Bid{Round: 1, Outcome: OutcomeTooLate}
+		}},
 		"a change without a mark": {[]string{"opening_changed"}, func(h *History) { h.Openings[3].Root = nil }},
 		"a change within a generation": {[]string{"opening_changed"}, func(h *History) {
 			h.Openings = append(h.Openings, Opening{

@@ -87,6 +87,7 @@ func (c *traderConnection) submitBid(ctx context.Context, sealed *bid.Sealed, re
 
 func (c *traderConnection) recordVerdict(ctx context.Context, verdict *tuvalov1.Verdict, sealed *bid.Sealed, record *checker.Bid) {
 	record.Outcome, record.Error = classifyVerdict(verdict), verdict.GetRefusal().GetMessage()
+	record.IsRefusedAsMarked = verdict.GetRefusal().GetReason().String() == checker.RefusalIncompleteRoundClosed
 	if record.Outcome == checker.OutcomeAcknowledged {
 		receipt := new(convert.Reader).ReadReceipt(verdict.GetReceipt())
 		if receipt.RosterVersion > c.shared.GetChain().GetLatestRoster().Version {

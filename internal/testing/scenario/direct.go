@@ -139,6 +139,7 @@ func (r *recorder) submitLateBids(ctx context.Context, round network.Round) {
 					record.Outcome = checker.OutcomeAcknowledged
 				} else if classifyVerdict(response.Msg.GetVerdicts()[0]) == checker.OutcomeTooLate {
 					record.Outcome = checker.OutcomeTooLate
+					record.IsRefusedAsMarked = refusal.GetReason().String() == checker.RefusalIncompleteRoundClosed
 				} else if refusal.GetLimit() == tuvalov1.Limit_LIMIT_GATEWAY_LOAD {
 					record.Outcome = checker.OutcomeOverloaded
 				}
