@@ -41,3 +41,5 @@ A node that returned with the second history had the same last assignment, and s
 
 An entry that fills a gap below the node's mark also counts as relayed, unless its supplier has confirmed it. `TestReturningNodeDetectsAMixtureOfTwoLostHistories`, `TestKeyperWithAnotherEarlierAssignmentIsNoHolder`
 and `TestStaleRegistryNodeFillsNoConfirmedGap` failed before; they start from the mixed registry.
+
+The first version of that rule stopped all confirmations in one of 32 simulated runs. After a restore, every registry node held a relayed entry below its own mark, and its own log counted as an unconfirmed supplier. It now counts up to the mark.

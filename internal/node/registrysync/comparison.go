@@ -102,7 +102,7 @@ func (f *Follower) compareWithRegistry(ctx context.Context, batch []network.Assi
 
 // readLog returns one batch of a registry node's own log, like a peer's response. It is empty after an error.
 func (f *Follower) readLog(first uint64) *peerpb.ScheduleUpdate {
-	update, entryCount := &peerpb.ScheduleUpdate{ConfirmedCount: new(uint64(0))}, f.GetEntryCount()
+	update, entryCount := &peerpb.ScheduleUpdate{ConfirmedCount: new(f.GetConfirmedMark().EntryCount)}, f.GetEntryCount()
 	own, _ := f.findLastAssignment(entryCount, false)
 	// A log without this node's last entry may be one that a restore has superseded.
 	if last, _ := f.store.source.ReadEntries(entryCount-1, 1); len(last) > 0 && readAssignment(last[0].GetAssignment()) == own {
