@@ -22,8 +22,11 @@ No check at the gateway can keep both, so such a rotation must not be acknowledg
 The cost is that `rotate-root` reports an unknown outcome while a market lacks its majority, although the rotation is committed and takes effect at every gateway that hears of it.
 Repeating the call used to fail with "already the exchange's root key", which an operator would take for success. It now repeats the approval, and so the wait. Gateways of wire level 4 count without the call.
 
-**Wrong guess.** We expected a restore of both groups to remain open, and wrote its expected failure. The bug did not show: a restarted gateway serves nothing until a current registry names its generation.
+**Wrong guess.** We expected a restore of both groups to remain open, and wrote its expected failure. The bug did not show: a restarted gateway serves nothing until a registry that has read the keypers names its generation.
 But such a gateway did answer the roster fetch of a running, stale one, and so completed its majority. The case "minority and a restored holder" served the bid.
-A gateway now counts only once a current registry majority has answered its probe. It could serve nothing before that, so promise 8 is unchanged.
+A gateway now counts only once it has caught up. It serves nothing before that, so promise 8 is unchanged.
+
+**Failed attempt.** Counting it once a *current* registry majority had answered its probe did narrow that promise. While an incoming committee is down, a restarted registry names generations but is not current,
+so no credential worked. `TestGatewayStartsWhileTheIncomingCommitteeIsDown` showed it by chance on an overloaded machine, and now makes such a call.
 
 The test's case "majority" failed before the first change, and that case before the second.

@@ -44,6 +44,7 @@ type Barrier struct {
 
 // NewBarrier returns the barrier of log, which group replicates and witnessClient reports. Call Start before the node runs.
 func NewBarrier(follower *registrysync.Follower, group *replication.Group, log *bidlog.Log, witnessClient *witness.Client) *Barrier {
+	follower.SetCatchUpSource(func() bool { return group.GetStatus().CaughtUp })
 	return &Barrier{
 		// A registry node's answer counts only if it knows no later roster, and it sends none to an obsolete generation.
 		RegistryState: &Freshness{source: "a registry majority", confirm: follower.SyncRoster},

@@ -58,6 +58,7 @@ type Follower struct {
 	fileRosterVersion uint64
 	releaseSource     func() network.Round
 	isMinimumLifted   func() bool
+	hasCaughtUp       func() bool
 	// checkRemainingWork fails while a removed node has to keep running although its last epoch is erased.
 	checkRemainingWork func() error
 	// demands queues rounds whose entries a caller missed.
@@ -105,6 +106,7 @@ func New(config Config) (*Follower, error) {
 	}
 	f.releaseSource = func() network.Round { return 0 }
 	f.isMinimumLifted = func() bool { return false }
+	f.hasCaughtUp = func() bool { return false }
 	f.marks, f.heads = newMarks(f), newHeads(f)
 	err := f.loadFiles()
 	if err != nil {

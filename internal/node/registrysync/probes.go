@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,8 +42,6 @@ type probes struct {
 	follower *Follower
 	wake     chan struct{}
 	latency  prometheus.Histogram
-	// hasCurrentResult is set once a current majority has answered. Until then the node's disk may be a copy without a confirmed roster.
-	hasCurrentResult atomic.Bool
 
 	mutex  sync.Mutex
 	prober *trigger.Prober
@@ -96,7 +93,6 @@ func (p *probes) probeCurrentMajority(ctx context.Context) (assignmentCount uint
 	if !ok || result.AssignmentCount == trigger.UnknownAssignmentCount {
 		return 0, ErrRegistryNotCurrent
 	}
-	p.hasCurrentResult.Store(true)
 	return result.AssignmentCount, nil
 }
 
@@ -187,9 +183,6 @@ func (p *probes) completeBatches() {
 		var ok bool
 		if batch.result, ok = p.prober.GetResult(roster, batch.sequence); !ok {
 			break
-		}
-		if batch.result.AssignmentCount != trigger.UnknownAssignmentCount {
-			p.hasCurrentResult.Store(true)
 		}
 		close(batch.done)
 		p.latency.Observe(time.Since(batch.sentAt).Seconds())

@@ -14,6 +14,10 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// SetCatchUpSource makes a gateway report whether it has caught up since its start, for which the registry must have
+// read the keypers. It may be called only during setup.
+func (f *Follower) SetCatchUpSource(hasCaughtUp func() bool) { f.hasCaughtUp = hasCaughtUp }
+
 // SyncRoster returns once this gateway has every roster that a registry majority held at the call.
 // A registry that is not current may have lost a roster in a restore, and cannot become current without the keypers.
 // So unless a current majority answers, the gateway also needs the rosters of a majority of its market's gateways.
@@ -70,10 +74,10 @@ func (f *Follower) fetchGatewayRosters(ctx context.Context) error {
 }
 
 // fetchRosters returns once this node has the newest roster of peer, or ctx ends.
-// A gateway counts only once a current registry has answered it, because it may have been restored too.
+// A gateway counts only once it has caught up, because it may have been restored too.
 func (f *Follower) fetchRosters(ctx context.Context, peer network.Identity) (struct{}, error) {
-	if peer == f.config.Self && !f.probes.hasCurrentResult.Load() {
-		return struct{}{}, ErrRegistryNotCurrent
+	if peer == f.config.Self && !f.hasCaughtUp() {
+		return struct{}{}, errors.New("this gateway has not caught up")
 	} else if peer == f.config.Self {
 		return struct{}{}, nil
 	}

@@ -33,7 +33,7 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 		return nil, err
 	}
 	// The flag and the head are read before the view, which therefore has everything that they stand for.
-	update := &peerpb.ScheduleUpdate{IsCurrent: f.heads.isCurrent.Load() || f.config.Role == network.RoleGateway && f.probes.hasCurrentResult.Load()}
+	update := &peerpb.ScheduleUpdate{IsCurrent: f.heads.isCurrent.Load() || f.hasCaughtUp()}
 	update.Head = f.addHashes(f.GetHead())
 	current, head := f.view.Load(), request.GetHead()
 	if f.contradictsHead(head, true) {

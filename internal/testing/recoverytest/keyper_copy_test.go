@@ -204,6 +204,10 @@ func TestGatewayStartsWhileTheIncomingCommitteeIsDown(t *testing.T) {
 	r.scheduleTakeover().Kill()
 	r.restartNodes(r.GetNodes(network.RoleRegistry, network.RoleGateway), keepDisk)
 	r.submitBids()
+	// The registry is not current, so a call with a credential needs the rosters of the restarted gateways.
+	_, exchange := devnettest.Connect(t, r.Cluster)
+	_, err := exchange.ListTraders(r.ctx)
+	require.NoError(t, err)
 }
 
 // The market is stopped from before the takeover, so only the retired keyper has ever had a call from it.

@@ -332,7 +332,7 @@ type ScheduleUpdate struct {
 	// The sender holds another roster or assignment than the head of the request.
 	IsConflicting bool `protobuf:"varint,5,opt,name=is_conflicting,json=isConflicting,proto3" json:"is_conflicting,omitempty"`
 	// The sender is a registry node that has fetched, since its start, all that was confirmed before,
-	// or a gateway whose probe a majority of such nodes has answered since its start.
+	// or a gateway that has caught up since its start.
 	IsCurrent bool `protobuf:"varint,6,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	// The number of entries that the sender knows to be confirmed. It is absent below wire level 5.
 	ConfirmedCount *uint64 `protobuf:"varint,8,opt,name=confirmed_count,json=confirmedCount,proto3,oneof" json:"confirmed_count,omitempty"`
