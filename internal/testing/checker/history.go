@@ -20,6 +20,13 @@
 //	   invalid_anchor_status, anchor_status_changed, undecided_round
 //	8  late_opening, missing_opening, out_of_order
 //
+// The promises about auctions, in their order, are checked in the node simulation:
+//
+//	early_auction_key, invalid_auction_key
+//	lost_auction_change, cancelled_auction_opened, refused_change_applied
+//	missing_auction_opening, late_auction_key, late_auction_change, auction_outside_terms, lost_auction_bid, phantom_auction_bid
+//	invalid_auction_proof, invalid_auction_evidence
+//
 // A Recovery excuses only this: a round may lose what was acknowledged before it, and its anchor, if a gateway
 // signs the round as marked; a proof that no survivor held may change; and promise 8 waits for the first leader.
 package checker
@@ -82,6 +89,7 @@ type History struct {
 	Streams     []Stream
 	Openings    []Opening
 	Proofs      []Proof
+	Auctions    []*Auction
 	// Absent lists keypers that were down at the end, whose attestations may be missing.
 	Absent []network.Identity
 	// InvalidShareCount sums the shares that any node found invalid. A BLS share is

@@ -20,8 +20,7 @@ const (
 // their pairings and bytes add up only within a backlog. Otherwise a network that falls further
 // behind with every round would pass.
 func (c *checker) checkOpeningDeadlines() {
-	outages := slices.Concat(c.Outages, c.GatewayOutages, c.listRecoveryOutages())
-	slices.SortFunc(outages, func(first, second Outage) int { return cmp.Compare(first.Start, second.Start) })
+	outages := c.listOpeningOutages()
 	var liveDeadline, backlogDeadline, backlogEnd Instant
 	for _, opening := range c.Openings {
 		if !opening.Live {
@@ -42,4 +41,11 @@ func (c *checker) checkOpeningDeadlines() {
 				round, len(opening.Bids), opening.ReceivedAt.Sub(releasedAt).Round(time.Millisecond), excess.Round(time.Millisecond))
 		}
 	}
+}
+
+// listOpeningOutages returns when the conditions of promise 8 did not hold, in order of the starts.
+func (c *checker) listOpeningOutages() []Outage {
+	outages := slices.Concat(c.Outages, c.GatewayOutages, c.listRecoveryOutages())
+	slices.SortFunc(outages, func(first, second Outage) int { return cmp.Compare(first.Start, second.Start) })
+	return outages
 }
