@@ -256,3 +256,17 @@ func TestWrittenValueSurvivesAnImmediatePowerLoss(t *testing.T) {
 		})
 	})
 }
+
+func TestWriteThatNeedsTheThresholdIgnoresTheMinimumAndItsLifting(t *testing.T) {
+	runNetwork(t, 7, 5, func(n *testNetwork) {
+		writer := n.newMember()
+		writer.config.NeedsThreshold = true
+		n.disconnectKeypers(n.keypers[5:])
+		n.writeBits(writer, 1, Synced)
+		n.disconnectKeypers(n.keypers[4:])
+		for _, isLifted := range []bool{false, true} {
+			writer.client.SetLifted(isLifted)
+			require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), &bitSet{Value: 2}, Synced), ErrNoQuorum)
+		}
+	})
+}

@@ -12,6 +12,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -44,6 +47,9 @@ func New(host node.Host, data *datadir.Directory, follower Follower) (*Log, erro
 		return nil, err
 	}
 	host.LogDamage("auction records are damaged and are fetched again", local.store.damage...)
+	promauto.With(host.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_auction_log_index", Help: "Index of this node's last final record of the auction log.",
+	}, func() float64 { return float64(local.GetIndex()) })
 	return &Log{Copy: local, host: host, follower: follower, fetcher: startFetcher(host, local, follower)}, nil
 }
 

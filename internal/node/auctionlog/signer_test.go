@@ -1,0 +1,220 @@
+package auctionlog
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport/transporttest"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// leaderIndex follows the four keypers in a testNetwork.
+const leaderIndex = 4
+
+// testNetwork has four keypers and three registry nodes, of which the first holds the source's records.
+type testNetwork struct {
+	t       *testing.T
+	source  *auctiontest.Log
+	trigger trigger.Trigger
+	nodes   []*testNode
+}
+
+// testNode is the Follower and the Services of one node.
+type testNode struct {
+	node.Services
+	*testNetwork
+	networktest.Node
+	role  network.Role
+	mesh  *transport.Mesh
+	disk  *faultfs.CrashFS
+	log   *Log
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+}
+
+func startNetwork(t *testing.T) *testNetwork {
+	n := &testNetwork{t: t, source: newSource(t)}
+	tracker := trigger.NewTracker(n.source.Chain)
+	for _, registry := range n.source.Registries {
+		_, err := tracker.Add(trigger.SignTick(registry.Key, n.source.Chain.ID, 100))
+		require.NoError(t, err)
+	}
+	n.trigger = tracker.GetTrigger()
+	var members []transporttest.Node
+	for index, member := range slices.Concat(n.source.Keypers, n.source.Registries) {
+		role := network.RoleKeyper
+		if index >= leaderIndex {
+			role = network.RoleRegistry
+		}
+		n.nodes, members = append(n.nodes, &testNode{testNetwork: n, Node: member, role: role}), append(members, transporttest.Node{Key: member.Key, Role: role})
+	}
+	for index, mesh := range transporttest.NewCluster(t, members...).Meshes {
+		n.nodes[index].mesh = mesh
+		n.nodes[index].restart(faultfs.NewCrashFS(1))
+	}
+	require.NoError(t, n.nodes[leaderIndex].log.Append(t.Context(), n.source.Records...))
+	return n
+}
+
+// restart replaces the node's Log and its handlers.
+func (n *testNode) restart(disk *faultfs.CrashFS) {
+	if n.stop != nil {
+		n.stop()
+		n.tasks.Wait()
+	}
+	n.disk = disk
+	n.ctx, n.stop = context.WithCancel(n.t.Context())
+	n.t.Cleanup(n.tasks.Wait)
+	host := node.Host{Services: n, Role: n.role, Self: n.Member.Identity, Mesh: n.mesh, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
+	var err error
+	n.log, err = New(host, datadirtest.Open(n.t, disk), n)
+	require.NoError(n.t, err)
+	if n.role == network.RoleKeyper {
+		ServeVotes(n.log, n.Key)
+	} else {
+		ServeDecisions(n.log, n.Key, func(network.Identity, uint64) error { return nil })
+	}
+}
+
+func (n *testNode) Go(_ string, run func(context.Context) error) {
+	n.tasks.Go(func() { assert.NoError(n.t, run(n.ctx)) })
+}
+
+func (n *testNode) Broadcast(peers []network.Identity, kind transport.Kind, message proto.Message) {
+	payload, err := proto.Marshal(message)
+	assert.NoError(n.t, err)
+	for _, peer := range peers {
+		n.mesh.Send(peer, kind, payload)
+	}
+}
+
+func (n *testNode) LogDamage(_ string, findings ...datadir.Damage) { assert.Empty(n.t, findings) }
+func (n *testNode) GetChain() *network.Chain                       { return n.source.Chain }
+func (n *testNode) GetNewestCommittee() *network.Roster            { return n.source.Chain.GetLatestRoster() }
+func (n *testNode) GetOldestRosterVersion() uint64                 { return 0 }
+func (n *testNode) GetTrigger() (trigger.Trigger, time.Time)       { return n.trigger, time.Time{} }
+func (n *testNode) Subscribe() <-chan struct{}                     { return nil }
+
+func (n *testNode) ListPeers(roles ...network.Role) (peers []network.Identity) {
+	for _, peer := range n.nodes {
+		if peer != n && slices.Contains(roles, peer.role) {
+			peers = append(peers, peer.Member.Identity)
+		}
+	}
+	return peers
+}
+
+// newConflictingRecords returns two records for the next index, each with the registry's signatures.
+func (n *testNetwork) newConflictingRecords() (records [2]*auction.Certificate) {
+	for index, action := range []auction.Action{auction.ActionHalt, auction.ActionCancel} {
+		command := n.source.SignCommand(n.source.NewChange("other", action, 0, 0))
+		records[index] = n.source.Finalize(n.source.BuildRecord(41, func(draft *auction.Draft) error { return draft.AddCommand(command) }))
+	}
+	return records
+}
+
+// requestSignature repeats the request until the node signs it or refuses it as a second record. A survey can time out on a busy machine.
+func (n *testNode) requestSignature(record *auction.Certificate) (isSigned bool) {
+	wait.Until(n.t, func() error {
+		_, err := n.nodes[leaderIndex].mesh.Call(n.t.Context(), n.Member.Identity, transport.KindAuctionSign, record.Encode())
+		if isSigned = err == nil; isSigned || strings.Contains(err.Error(), auction.ErrAlreadyVoted.Error()) {
+			return nil
+		}
+		return err
+	})
+	return isSigned
+}
+
+func TestNodeSignsOneRecordPerIndexAcrossAPowerLoss(t *testing.T) {
+	for _, index := range []int{0, leaderIndex + 1} {
+		n := startNetwork(t)
+		signer, records := n.nodes[index], n.newConflictingRecords()
+		require.True(t, signer.requestSignature(records[0]))
+		require.False(t, signer.requestSignature(records[1]))
+		signer.restart(signer.disk.LosePowerKeeping(0))
+		require.False(t, signer.requestSignature(records[1]))
+		require.True(t, signer.requestSignature(records[0]))
+
+		// A final record replaces the signed one.
+		n.source.CommitCommands(41, n.source.NewChange("other", auction.ActionCancel, 0, 0))
+		next := n.source.CommitCommands(42, n.source.NewCreate("next", 200, 300))
+		require.NoError(t, n.nodes[leaderIndex].log.Append(t.Context(), records[1]))
+		require.True(t, signer.requestSignature(next))
+	}
+}
+
+func TestWipedKeyperAdoptsTheVoteThatItMayHaveLost(t *testing.T) {
+	n := startNetwork(t)
+	records := n.newConflictingRecords()
+	for _, keyper := range n.nodes[:3] {
+		require.True(t, keyper.requestSignature(records[0]))
+	}
+	n.nodes[0].restart(faultfs.NewCrashFS(2))
+	require.False(t, n.nodes[0].requestSignature(records[1]))
+	require.True(t, n.nodes[0].requestSignature(records[0]))
+}
+
+func TestFalseHeadsStopNeitherVotesNorReads(t *testing.T) {
+	n := startNetwork(t)
+	answerWith := func(liar *testNode, kind transport.Kind, answer proto.Message) {
+		liar.mesh.HandleCall(kind, func(context.Context, network.Identity, []byte) ([]byte, error) { return proto.Marshal(answer) })
+		liar.Broadcast(liar.ListPeers(network.Roles...), transport.KindAuctionHead, &peerpb.AuctionHead{Index: math.MaxUint64})
+	}
+	answerWith(n.nodes[3], transport.KindAuctionSignerStatus, &peerpb.AuctionSignerStatus{HeadIndex: math.MaxUint64})
+	answerWith(n.nodes[3], transport.KindAuctionFetch, &peerpb.AuctionRecords{Records: [][]byte{[]byte("not a record")}})
+	answerWith(n.nodes[leaderIndex+2], transport.KindAuctionReadIndex, &peerpb.AuctionReadIndex{Index: math.MaxUint64})
+	require.True(t, n.nodes[0].requestSignature(n.newConflictingRecords()[0]))
+	require.NoError(t, n.nodes[leaderIndex].log.Append(t.Context(), n.newConflictingRecords()[0]))
+
+	reader := n.nodes[leaderIndex+1].log
+	ctx, cancel := context.WithTimeout(t.Context(), wait.Timeout)
+	defer cancel()
+	require.NoError(t, reader.WaitCurrent(ctx))
+	require.EqualValues(t, 5, reader.GetIndex())
+}
+
+func TestReadSharesNoQueryThatStartedBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batcher readIndexBatcher
+		var queryCount uint64
+		runQuery := func(context.Context) (uint64, error) {
+			queryCount++
+			time.Sleep(time.Second)
+			return queryCount, nil
+		}
+		var reads sync.WaitGroup
+		for _, expected := range []uint64{1, 2, 2, 2, 3} {
+			reads.Go(func() {
+				index, err := batcher.fetch(t.Context(), runQuery)
+				assert.NoError(t, err)
+				assert.Equal(t, expected, index)
+			})
+			time.Sleep(300 * time.Millisecond)
+		}
+		reads.Wait()
+	})
+}

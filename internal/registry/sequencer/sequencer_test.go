@@ -1,0 +1,276 @@
+package sequencer_test
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const period = 100 * time.Millisecond
+
+type testNode = devnettest.InProcessNode
+
+// fixture has 4 keypers with threshold 3 and 3 registry nodes. Each of its 2 gateways is a bare copy of the log.
+type fixture struct {
+	wait.Waiter
+	*devnettest.InProcessCluster
+	t                   *testing.T
+	ctx                 context.Context
+	keypers, registries []*testNode
+	logs                [2]*auctionlog.Log
+	publicKey           network.G1
+}
+
+func startFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{t: t, ctx: devnettest.NewContext(t)}
+	f.Waiter = wait.Waiter{Test: t, Timeout: wait.Timeout, Context: f.ctx}
+	f.InProcessCluster = devnettest.OpenInProcess(f.ctx, t, devnet.Options{KeyperCount: 4, RegistryCount: 3, GatewayCount: len(f.logs), Period: period})
+	f.keypers, f.registries = f.GetNodes(network.RoleKeyper), f.GetNodes(network.RoleRegistry)
+	for _, member := range f.GetNodes() {
+		member.Environment.FS = faultfs.NewCrashFS(1)
+	}
+	for index, gateway := range f.GetNodes(network.RoleGateway) {
+		gateway.Setup = func(runtime *node.Runtime) error {
+			follower, err := registrysync.New(registrysync.NewConfig(runtime))
+			if err == nil {
+				f.logs[index], err = auctionlog.New(runtime.GetHost(), runtime.Data, follower)
+			}
+			return err
+		}
+	}
+	f.StartNodes()
+	key, err := f.logs[0].WaitKey(f.ctx)
+	require.NoError(t, err)
+	f.publicKey = key.Record.PublicKey
+	return f
+}
+
+func getDisk(member *testNode) *faultfs.CrashFS { return member.Environment.FS.(*faultfs.CrashFS) }
+
+// copyDisks returns the function that restarts members with their present disks.
+func copyDisks(members ...*testNode) (restore func()) {
+	var disks []*faultfs.CrashFS
+	for _, member := range members {
+		disks = append(disks, getDisk(member).LosePowerKeeping(0))
+	}
+	return func() {
+		devnettest.StopNodes(members...)
+		for index, member := range members {
+			member.Environment.FS = disks[index]
+			member.Start()
+		}
+	}
+}
+
+func (f *fixture) newCreate(name string, delay time.Duration) auction.Command {
+	opening := f.Genesis.GetDueRound(time.Now().Add(delay))
+	terms := auction.Terms{EarliestRound: opening, LatestRound: opening + 100_000, BeforeClose: auction.AllPermissions, AfterClose: auction.AllPermissions}
+	return auction.Command{
+		Definition: auction.Definition{MarketID: f.Genesis.ComputeID(), Name: name, PublicKey: f.publicKey, Terms: terms},
+		Version:    1, Action: auction.ActionCreate, ClosingRound: opening, OpeningRound: opening, LastRound: terms.LatestRound,
+	}
+}
+
+func newChange(previous auction.Command, action auction.Action) auction.Command {
+	return auction.Command{Definition: previous.Definition, Version: previous.Version + 1, Action: action, LastRound: previous.LastRound}
+}
+
+// submit returns the auction that the acknowledgement proves.
+func (f *fixture) submit(ctx context.Context, command auction.Command) (*auction.Auction, error) {
+	chain := network.NewChain(f.Genesis)
+	signed, err := command.Sign(chain.ID, credential.Credential{Key: f.ExchangeKey})
+	if err != nil {
+		return nil, err
+	}
+	excerpts, err := f.logs[0].Submit(ctx, signed)
+	if err != nil {
+		return nil, err
+	}
+	return auction.VerifyHistory(chain, command.Name, excerpts)
+}
+
+func (f *fixture) requireRecorded(command auction.Command) auction.Command {
+	f.t.Helper()
+	recorded, err := f.submit(f.ctx, command)
+	require.NoError(f.t, err)
+	require.GreaterOrEqual(f.t, recorded.Version, command.Version)
+	return command
+}
+
+func (f *fixture) getStatus(log *auctionlog.Log, name string) (status auction.Status) {
+	log.View(func(state *auction.State) {
+		if found := state.FindAuction(f.Genesis.ComputeID(), name); found != nil {
+			status = found.Status
+		}
+	})
+	return status
+}
+
+func TestConcurrentCommandsAreRecordedOnceOrRefusedWithTheirCause(t *testing.T) {
+	f := startFixture(t)
+	const auctionCount = auction.MaxOperationCount + 20
+	var calls sync.WaitGroup
+	for index := range auctionCount {
+		create := f.newCreate(fmt.Sprint("lot-", index), time.Hour+time.Duration(index)*period)
+		for range 2 {
+			calls.Go(func() {
+				_, err := f.submit(f.ctx, create)
+				assert.NoError(t, err)
+			})
+		}
+	}
+	calls.Wait()
+	require.NoError(t, f.logs[1].WaitCurrent(f.ctx))
+	f.logs[1].View(func(state *auction.State) { assert.Len(t, slices.Collect(state.ListAuctions(0)), auctionCount) })
+
+	create := f.requireRecorded(f.newCreate("tender", 2*time.Hour))
+	f.requireRecorded(newChange(create, auction.ActionCancel))
+	f.requireRecorded(create)
+	_, err := f.submit(f.ctx, newChange(create, auction.ActionHalt))
+	require.ErrorIs(t, err, auction.ErrTooLate)
+	_, err = f.submit(f.ctx, f.newCreate("tender", 3*time.Hour))
+	require.ErrorIs(t, err, auction.ErrConflict)
+	_, err = f.submit(f.ctx, newChange(f.newCreate("absent", time.Hour), auction.ActionHalt))
+	require.ErrorIs(t, err, auction.ErrUnknown)
+}
+
+func TestCancellationAfterTheDeadlineIsRefusedDespiteAnOutage(t *testing.T) {
+	f := startFixture(t)
+	var create auction.Command
+	// On a slow machine the deadline can pass before the creation.
+	for attempt, isCreated := 1, false; !isCreated; attempt++ {
+		create = f.newCreate("tender", auction.ChangeLead+time.Duration(attempt)*time.Second)
+		_, err := f.submit(f.ctx, create)
+		if isCreated = err == nil; !isCreated {
+			require.ErrorIs(t, err, auction.ErrTooLate)
+		}
+	}
+	devnettest.StopNodes(f.registries...)
+	f.WaitUntil("the deadline", func() bool {
+		return f.Genesis.GetDueRound(time.Now()) >= auction.GetChangeDeadline(f.Genesis, create.OpeningRound)
+	})
+	f.registries[1].Start()
+	f.registries[2].Start()
+	_, err := f.submit(f.ctx, newChange(create, auction.ActionCancel))
+	require.ErrorIs(t, err, auction.ErrTooLate)
+	f.WaitUntil("the lock", func() bool { return f.getStatus(f.logs[1], "tender") == auction.StatusLocked })
+}
+
+// Only the proposal at the keypers remembers the cancellation: the registry has signed it, and no keyper has saved its vote.
+func TestRestoredRegistryFinishesTheRecordThatItHasSigned(t *testing.T) {
+	f := startFixture(t)
+	create := f.requireRecorded(f.newCreate("tender", time.Hour))
+	restoreRegistry := copyDisks(f.registries...)
+	var blockedCount atomic.Int32
+	blocked := make(chan struct{})
+	unblock := sync.OnceFunc(func() { close(blocked) })
+	defer unblock()
+	for _, keyper := range f.keypers {
+		f.WaitUntil("a synced copy", func() bool { return countStoredRecords(t, keyper) == 2 })
+		getDisk(keyper).SetHook(func(operation errorfs.Op) error {
+			if faultfs.IsSync(operation) && path.Base(path.Dir(operation.Path)) == auctionlog.Subdirectory {
+				blockedCount.Add(1)
+				<-blocked
+			}
+			return nil
+		})
+	}
+	submitContext, cancel := context.WithCancel(f.ctx)
+	var call sync.WaitGroup
+	call.Go(func() {
+		_, err := f.submit(submitContext, newChange(create, auction.ActionCancel))
+		assert.ErrorIs(t, err, context.Canceled)
+	})
+	f.WaitUntil("the votes", func() bool { return int(blockedCount.Load()) >= len(f.keypers) })
+	cancel()
+	call.Wait()
+	devnettest.StopNodes(f.registries...)
+	restoreKeypers := copyDisks(f.keypers...)
+	unblock()
+	restoreKeypers()
+	restoreRegistry()
+
+	_, err := f.submit(f.ctx, newChange(create, auction.ActionHalt))
+	require.ErrorIs(t, err, auction.ErrTooLate)
+	require.NoError(t, f.logs[0].WaitCurrent(f.ctx))
+	require.Equal(t, auction.StatusCancelled, f.getStatus(f.logs[0], "tender"))
+}
+
+// countStoredRecords returns the head that member would have after a power loss.
+func countStoredRecords(t *testing.T, member *testNode) uint64 {
+	data, err := datadir.OpenStopped(getDisk(member).LosePowerKeeping(0), member.Config.DataDirectory)
+	require.NoError(t, err)
+	defer data.Close()
+	stored, err := auctionlog.Open(data, func() *network.Chain { return member.Server.Runtime.Chain })
+	require.NoError(t, err)
+	require.NoError(t, stored.Replay(t.Context()))
+	return stored.GetIndex()
+}
+
+func TestRestoredRegistryDoesNotHideAnAcknowledgedCancellation(t *testing.T) {
+	f := startFixture(t)
+	create := f.requireRecorded(f.newCreate("tender", time.Hour))
+	gateways := f.GetNodes(network.RoleGateway)
+	restoreRegistry := copyDisks(f.registries...)
+	gateways[1].Stop()
+	f.requireRecorded(newChange(create, auction.ActionCancel))
+	gateways[0].Stop()
+	f.Links.Block(func(from, to string) bool {
+		return from == gateways[1].PeerAddress && slices.ContainsFunc(f.keypers, func(keyper *testNode) bool { return keyper.PeerAddress == to })
+	})
+	devnettest.StopNodes(f.keypers...)
+	restoreRegistry()
+	gateways[1].Start()
+	shortContext, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	require.ErrorIs(t, f.logs[1].WaitCurrent(shortContext), context.DeadlineExceeded)
+
+	for _, keyper := range f.keypers {
+		keyper.Start()
+	}
+	require.NoError(t, f.logs[1].WaitCurrent(f.ctx))
+	require.Equal(t, auction.StatusCancelled, f.getStatus(f.logs[1], "tender"))
+}
+
+func TestRecordNeedsTheThresholdAndWipedKeyperVotesAgain(t *testing.T) {
+	f := startFixture(t)
+	create := f.requireRecorded(f.newCreate("tender", time.Hour))
+	devnettest.StopNodes(f.keypers[:2]...)
+	shortContext, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	_, err := f.submit(shortContext, newChange(create, auction.ActionHalt))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	f.WaitUntil("the leader's warning", func() bool {
+		return slices.ContainsFunc(f.registries, func(member *testNode) bool {
+			return strings.Contains(strings.Join(member.Server.Runtime.GetStatus().GetWarnings(), "\n"), "no auction can be changed or locked")
+		})
+	})
+
+	f.keypers[0].Environment.FS = faultfs.NewCrashFS(2)
+	f.keypers[0].Start()
+	halt := f.requireRecorded(newChange(create, auction.ActionHalt))
+	f.requireRecorded(newChange(halt, auction.ActionCancel))
+}
