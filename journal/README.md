@@ -14,7 +14,8 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [signature-rule](signature-rule.md) | One Ed25519 rule for every verifier | |
 | [dkg-verification](dkg-verification.md) | What a keyper checks in a DKG | In part: the repair of shares, by [absent-keypers](absent-keypers.md) |
 | [absent-keypers](absent-keypers.md) | Coverage proofs against a dealer that cheats an absent keyper | |
-| [auctions-design](auctions-design.md) | Auctions that can be halted, postponed or cancelled: rules, security argument and plan | |
+| [auctions-design](auctions-design.md) | Auctions that can be halted, postponed or cancelled: rejected options, the plan and its review | |
+| [auction-log](auction-log.md) | Paxos at the keypers decides each record of the auction log, without a Raft command | |
 | [auction-releases](auction-releases.md) | The release machine, relay and proof archive run a second time, for the locks of auctions | |
 
 ## Pairing

@@ -1,5 +1,5 @@
 // Package auction holds the rules of the auction log, which decides whether and when an auction's key is released.
-// It performs no I/O and reads no clock. journal/auctions-design.md has the terms and the security argument.
+// It performs no I/O and reads no clock. docs/design/auctions.md has the terms and the security argument.
 //
 // The exchange signs a Command. The registry's leader collects commands, locks and sharings in a Draft, which yields
 // a Record. Signatures of the registry and of each keyper's Voter make it a final Certificate, and every node applies
