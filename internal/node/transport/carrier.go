@@ -37,7 +37,9 @@ func (m *Mesh) dial(ctx context.Context, target *peer, address string, lane Lane
 	case Live:
 		m.waitToDial(ctx, target.Peer)
 	case Raft:
-		socket = congestion.NewBidConn(socket)
+		socket = congestion.NewRouteCheckedConn(socket, func(roundTrip, minRoundTrip time.Duration) {
+			m.config.Log.Info("dialling again, because the route has become longer", "peer", target.Name, "round_trip", roundTrip, "previous_round_trip", minRoundTrip)
+		})
 	case Bulk:
 		congestion.SelectForThroughput(socket)
 	}

@@ -28,7 +28,8 @@ func SelectForLatency(_, _ string, raw syscall.RawConn) error {
 // A connection that already has BBR keeps its congestion window, and returns to the start-up phase unless its link is full.
 func SelectForThroughput(conn net.Conn) { selectIfDistant(conn, minDistantRoundTrip) }
 
-func selectIfDistant(conn net.Conn, minRoundTrip time.Duration) {
+// useTCPInfo does not call use for a closed socket, which the next read reports, or for another kind of connection.
+func useTCPInfo(conn net.Conn, use func(socket uintptr, info *unix.TCPInfo)) {
 	socketConn, isSocket := conn.(syscall.Conn)
 	if !isSocket {
 		return
@@ -37,10 +38,28 @@ func selectIfDistant(conn net.Conn, minRoundTrip time.Duration) {
 	if err != nil {
 		return
 	}
-	// The next read reports a closed socket, and CheckAlgorithm a refusal.
 	_ = raw.Control(func(socket uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err != nil || time.Duration(info.Min_rtt)*time.Microsecond < minRoundTrip || setAlgorithm(int(socket), BBR) != nil {
+		if info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			use(socket, info)
+		}
+	})
+}
+
+func readRouteSample(conn net.Conn) (sample routeSample) {
+	useTCPInfo(conn, func(_ uintptr, info *unix.TCPInfo) {
+		sample = routeSample{
+			roundTrip: time.Duration(info.Rtt) * time.Microsecond, minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+			// The kernel holds back a few segments to send them together.
+			isWindowFull: info.Notsent_bytes > 0 && info.Unacked >= info.Snd_cwnd/2,
+		}
+	})
+	return sample
+}
+
+func selectIfDistant(conn net.Conn, minRoundTrip time.Duration) {
+	useTCPInfo(conn, func(socket uintptr, info *unix.TCPInfo) {
+		// CheckAlgorithm reports a refusal.
+		if time.Duration(info.Min_rtt)*time.Microsecond < minRoundTrip || setAlgorithm(int(socket), BBR) != nil {
 			return
 		}
 		if hasQueue(info) {
