@@ -13,12 +13,14 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundlimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 const (
-	coverageInterval   = time.Second
+	coverageInterval = time.Second
+	// These counts apply at a period of 1 s, and grow with the rate of rounds.
 	coverageRoundCount = 60
 	// Anchoring is failing while failureCount of the last failureRoundCount rounds have no anchor.
 	// An election costs fewer, and needs no operator.
@@ -87,8 +89,9 @@ func (m *coverageMonitor) measureCoverage() *tuvalov1.AnchorStatus {
 		m.firstRound = max(max(triggered, progress.ClosedThrough)+1, firstScheduled)
 	}
 	// The triggered round is left out, because its countersignatures may be in transit.
-	first := max(m.firstRound, triggered-min(triggered, coverageRoundCount))
-	return summarizeCoverage(m.listAnchored(first, triggered), signerCount, threshold)
+	period := m.service.runtime.Chain.Genesis.GetPeriod()
+	first := max(m.firstRound, triggered-min(triggered, roundlimit.Scale[network.Round](coverageRoundCount, period)))
+	return summarizeCoverage(m.listAnchored(first, triggered), period, signerCount, threshold)
 }
 
 // listAnchored tells for each round from first to before end whether it has an anchor.
@@ -108,9 +111,9 @@ func (m *coverageMonitor) listAnchored(first, end network.Round) (isAnchored []b
 	return isAnchored
 }
 
-func summarizeCoverage(isAnchored []bool, signerCount, threshold int) *tuvalov1.AnchorStatus {
+func summarizeCoverage(isAnchored []bool, period time.Duration, signerCount, threshold int) *tuvalov1.AnchorStatus {
 	status := &tuvalov1.AnchorStatus{RoundCount: uint32(len(isAnchored)), SignerCount: uint32(signerCount), Threshold: uint32(threshold)}
-	recentCount, missingCount := min(len(isAnchored), failureRoundCount), 0
+	recentCount, missingCount := min(len(isAnchored), roundlimit.Scale(failureRoundCount, period)), 0
 	for index, hasAnchor := range isAnchored {
 		if hasAnchor {
 			status.AnchoredCount++
@@ -120,7 +123,7 @@ func summarizeCoverage(isAnchored []bool, signerCount, threshold int) *tuvalov1.
 	}
 	if signerCount < threshold {
 		status.FailureCause = fmt.Sprintf("an anchor needs %d registry nodes, and %d are reachable", threshold, signerCount)
-	} else if missingCount >= failureCount {
+	} else if missingCount >= roundlimit.Scale(failureCount, period) {
 		status.FailureCause = fmt.Sprintf("%d of the last %d rounds have no anchor", missingCount, recentCount)
 	}
 	return status

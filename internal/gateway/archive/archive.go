@@ -22,7 +22,7 @@ import (
 const (
 	// commitInterval batches a round's attestations and keeps their verification away from its opening.
 	commitInterval = 100 * time.Millisecond
-	// maxInboxRounds bounds one keyper's unverified attestations. It holds the backlog of an hour.
+	// maxInboxRounds bounds the memory for one keyper's unverified attestations. The puller fetches what does not fit.
 	maxInboxRounds = 4096
 	// maxLeadRounds is how far beyond the local releases an attestation is kept.
 	maxLeadRounds = maxInboxRounds

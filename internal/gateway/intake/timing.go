@@ -17,12 +17,13 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/cutoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundlimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// marginSampleCount closes take part in the needed margin.
+// marginSampleCount closes take part in the needed margin, or those of a minute if that is more.
 const marginSampleCount = 60
 
 // TimingSource reads the cutoff and the state of the links, which limit the admission window.
@@ -71,7 +72,7 @@ func StartReporter(runtime *node.Runtime, timing TimingSource, admitter *admissi
 		}
 		return 0
 	})
-	addGauge("needed_margin_seconds", "The largest cutoff margin that this gateway needed to offer any of its last 60 bid sets in time.",
+	addGauge("needed_margin_seconds", "The largest cutoff margin that this gateway needed to offer any of its recent bid sets in time.",
 		func() float64 { return time.Duration(r.neededMargin.Load()).Seconds() })
 }
 
@@ -93,8 +94,8 @@ func (r *reporter) fillStatus(status *tuvalov1.NodeStatus) {
 
 // measureCloses times each round from its cutoff until its bid set can have reached the registry.
 func (r *reporter) measureCloses(ctx context.Context) error {
-	var samples [marginSampleCount]time.Duration
 	genesis := r.getChain().Genesis
+	samples := make([]time.Duration, roundlimit.Scale(marginSampleCount, genesis.GetPeriod()))
 	for sampleCount, round := 0, network.Round(0); ctx.Err() == nil; {
 		// Only a cutoff that is still ahead counts. The rounds of a backlog would measure its outage.
 		cutoffRound, _ := r.Clock.FindLastRound()
@@ -112,7 +113,7 @@ func (r *reporter) measureCloses(ctx context.Context) error {
 		offerTime := r.Group.GetCommitPath().MajorityRoundTrip / 2
 		samples[sampleCount%len(samples)] = max(now.Sub(cutoffTime), 0) + offerTime
 		sampleCount++
-		r.neededMargin.Store(int64(slices.Max(samples[:])))
+		r.neededMargin.Store(int64(slices.Max(samples)))
 	}
 	return nil
 }
