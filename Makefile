@@ -119,7 +119,7 @@ simulate-nodes-mutations:
 check-nodes-mutations:
 	$(NODE_MUTATION_TEST) -timeout 0 -run 'TestRegressionTestsFindMutations/($(MUTATIONS))'
 
-# Checks that the node simulation is deterministic, and runs a sample of its seeds.
+# Checks that the node simulation is deterministic, and runs its failovers and a sample of its seeds.
 test-node-simulation:
 	go test ./internal/testing/nodesim/runner -count 1 -tags nodesimtest
 	$(MAKE) simulate-nodes SEEDS=12

@@ -34,7 +34,7 @@ func (c *Client) FetchAnchor(ctx context.Context, round network.Round) (*proof.A
 	if err != nil {
 		return nil, err
 	}
-	answer, err := c.askRegistry(ctx, entry, round)
+	answer, err := c.askRegistry(ctx, entry, round, witnessTimeout)
 	return answer.Anchor, err
 }
 
@@ -82,7 +82,7 @@ func (c *Client) decideProofs(ctx context.Context, entry *network.ScheduleEntry,
 		target := &proofs[index]
 		queries.Go(func() (err error) {
 			if target.Proof.Anchor == nil && target.Proof.LostAnchor == nil && !isOld(&target.Proof) {
-				answer, _ := c.askRegistry(queryContext, entry, target.Proof.Release.Round)
+				answer, _ := c.askRegistry(queryContext, entry, target.Proof.Release.Round, witnessTimeout)
 				err = c.addRegistryAnswer(ctx, entry, target, answer)
 			}
 			target.Proof.AnchorStatus, target.Proof.Denials = target.Opening.AnchorStatus, c.filterDenials(target.Proof.Denials)
@@ -158,7 +158,7 @@ func (c *Client) reconcileAnchor(
 		err = markInvalid(served.Anchor.Verify(c.GetChain(), entry))
 	} else if err = c.verifyDenials(entry, root.Round, served.Denials); err == nil {
 		// A gateway that has changed the round would withhold its anchor, and lying registry nodes could give it denials.
-		if answer, err = c.askRegistry(ctx, entry, root.Round); !answer.IsFinal() {
+		if answer, err = c.askRegistry(ctx, entry, root.Round, witnessTimeout); !answer.IsFinal() {
 			answer.Denials = served.Denials
 		}
 	}
@@ -201,13 +201,17 @@ type registryAnswer struct {
 }
 
 // askRegistry returns as soon as it has an anchor, or no bid set can have a majority's countersignatures.
-func (c *Client) askRegistry(ctx context.Context, entry *network.ScheduleEntry, round network.Round) (answer registryAnswer, _ error) {
+// Once a majority has answered, the others get minorityTimeout, or twice the time that the majority took if that is longer.
+func (c *Client) askRegistry(
+	ctx context.Context, entry *network.ScheduleEntry, round network.Round, minorityTimeout time.Duration,
+) (answer registryAnswer, _ error) {
 	bound, unbind := c.bindContext(ctx)
 	defer unbind()
 	callContext, cancel := context.WithTimeout(bound, witnessTimeout)
 	defer cancel()
 	roster := entry.Epoch.Roster
 	collector, pendingCount := anchor.NewCollector(c.GetChain().MarketID, roster), len(roster.Registries)
+	startedAt, answerCount := time.Now(), 0
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, member := range roster.Registries {
@@ -217,6 +221,9 @@ func (c *Client) askRegistry(ctx context.Context, entry *network.ScheduleEntry, 
 			defer mutex.Unlock()
 			if err == nil {
 				addRegistryResponse(collector, member.Identity, round, response.Msg)
+				if answerCount++; answerCount == roster.GetRegistryMajority() {
+					time.AfterFunc(max(minorityTimeout, 2*time.Since(startedAt)), cancel)
+				}
 			}
 			pendingCount--
 			mayReachMajority := len(collector.GetLeadingSet().Signatures)+pendingCount >= roster.GetRegistryMajority()

@@ -47,6 +47,8 @@ const (
 	// silent gateway, but not an overloaded log, where every hedge adds to the overload.
 	hedgeBurstBids      = 4 * maxBatchBids
 	hedgedBidsPerSecond = 1000
+	// minSubmitHedgeDelay leaves room for a slow fsync or a garbage collection.
+	minSubmitHedgeDelay = 25 * time.Millisecond
 )
 
 // submission is one bid on its way from Submit to a batch.
@@ -275,6 +277,7 @@ func (s *batchSender) sendUntilAnswered(b *batch, items []*submission) (remainin
 	}
 	plan := callPlan{
 		listNodes:  func() []*endpoint { return orderGateways(s.client.nodes.listGateways()) },
+		baseDelay:  s.getBaseHedgeDelay(),
 		extraDelay: 2 * s.latency.getMean(),
 		isUpload:   true,
 		allowHedge: func() bool {
@@ -423,6 +426,14 @@ func (s *batchSender) getBatchSpacing() time.Duration {
 	return min(max(spacing, s.latency.getMean()/pacedBatchCount), maxBatchSpacing)
 }
 
+// getBaseHedgeDelay lets a hedge reach the round of its bids, although the period is shorter than hedgeDelay.
+func (s *batchSender) getBaseHedgeDelay() time.Duration {
+	if s.latency.getMean() == 0 {
+		return hedgeDelay
+	}
+	return min(max(s.client.genesis.GetPeriod()/4, minSubmitHedgeDelay), hedgeDelay)
+}
+
 // allowHedge reports whether a request of bidCount bids that has been unanswered for silence may also go to another gateway.
 func (s *batchSender) allowHedge(bidCount int, silence time.Duration) bool {
 	meanLatency := s.latency.getMean()
@@ -430,7 +441,9 @@ func (s *batchSender) allowHedge(bidCount int, silence time.Duration) bool {
 		// The silence may be mere distance. One hedge at a time finds a working gateway without doubling the load.
 		return s.firstHedges.Allow()
 	}
-	return silence > 2*meanLatency && !s.isOverloaded() && s.hedges.AllowN(time.Now(), bidCount)
+	// A short silence is often no failure, so it leaves half of the burst for the long ones.
+	hasBudget := silence >= hedgeDelay || s.hedges.Tokens() >= float64(hedgeBurstBids/2+bidCount)
+	return silence > 2*meanLatency && hasBudget && !s.isOverloaded() && s.hedges.AllowN(time.Now(), bidCount)
 }
 
 // isOverloaded reports whether a gateway has shed a bid within the last second. Silence is then a queue, not a failure.

@@ -36,8 +36,8 @@ type callPlan struct {
 	width int
 	// dueAt is the time before which a long poll is expected to be silent.
 	dueAt time.Time
-	// extraDelay is added to hedgeDelay.
-	extraDelay time.Duration
+	// baseDelay, unless it is 0, replaces hedgeDelay. extraDelay is added to either.
+	baseDelay, extraDelay time.Duration
 	// allowHedge, if set, makes further nodes join a silent one singly, and is asked before each.
 	allowHedge func() bool
 	// isUpload doubles a node's attemptTimeout each time that it expires, because a repeated request starts from its first byte.
@@ -185,8 +185,9 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 		}
 		return false
 	}
+	baseDelay := cmp.Or(plan.baseDelay, hedgeDelay)
 	getHedgeDelay := func() time.Duration {
-		return hedgeDelay + plan.extraDelay + min(max(time.Until(plan.dueAt), 0), maxHedgeWait)
+		return baseDelay + plan.extraDelay + min(max(time.Until(plan.dueAt), 0), maxHedgeWait)
 	}
 	for range max(plan.width, 1) {
 		startNext()
@@ -219,7 +220,7 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 			delete(startedAt, result.node)
 			if result.err == nil {
 				for node, otherStarted := range startedAt {
-					if started.Sub(otherStarted) >= hedgeDelay && started.After(plan.dueAt) {
+					if started.Sub(otherStarted) >= baseDelay && started.After(plan.dueAt) {
 						node.markFailed() // Overtaken by a hedge.
 					}
 				}

@@ -114,7 +114,8 @@ func (o *opening) isReleaseOfRoundKey(release network.Release) bool {
 // That gateway may have missed countersignatures or denials. An anchor of other bids leaves the round undecided.
 func (o *opening) addRegistryDecision(ctx context.Context, set proof.BidSet) {
 	o.verifier.anchorQuery.Do(func() {
-		answer, _ := o.exchange.client.askRegistry(ctx, o.entry, set.Round)
+		// A silent minority of the registry must not delay the next round. Its silence only leaves this one undecided.
+		answer, _ := o.exchange.client.askRegistry(ctx, o.entry, set.Round, o.exchange.client.genesis.GetPeriod()/2)
 		if answer.Anchor == nil || answer.Anchor.BidSet == set {
 			o.sendEvent(ctx, func() error { o.addEvidence(&roundEvidence{o.evidence.root, answer.Decision}); return nil })
 		}

@@ -114,6 +114,9 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [replication-rollback](replication-rollback.md) | Restarting with a disk that may be rolled back | In part: for gateways, by [generations](generations.md) |
 | [replication-failover](replication-failover.md) | Failure detection and elections | In part: timeouts on slow links, by [slow-links](slow-links.md) |
 | [leadership-between-regions](leadership-between-regions.md) | The leader's placement, failover and return | |
+| [failover-at-short-periods](failover-at-short-periods.md) | The timeouts behind a failure at ten rounds a second | |
+| [longer-routes](longer-routes.md) | Connections whose route gets longer | |
+| [round-limits](round-limits.md) | Limits that count rounds but mean time | |
 | [replication-pacing](replication-pacing.md) | What a commit costs | |
 | [compact-appends](compact-appends.md) | Compact appends or partitioned groups | |
 | [replica-parts](replica-parts.md) | Dividing the replica into parts that own their state | In part: what stayed, by [replica-core](replica-core.md) |

@@ -36,6 +36,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// Below fastFailoverPeriod, the usual timeout of a silent leader would cost several rounds their bids and anchors.
+const fastFailoverPeriod = 200 * time.Millisecond
+
 // gateway holds the parts that the steps of Setup share. No other package gets a pointer to it.
 type gateway struct {
 	runtime      *node.Runtime
@@ -125,8 +128,9 @@ func (g *gateway) openLog() (err error) {
 		Bootstrap:      nodeRuntime.Config.Bootstrap,
 		IsReproducible: func(command []byte) bool { return cutoff.ClosesTriggeredRounds(g.follower, command) },
 		// An enrolment in an idle market must not move the leader away from the traders.
-		IsBackground: func(command []byte) bool { return !bidlog.StoresBids(command) },
-		Machine:      machine, History: g.history, MaxFormat: replication.CurrentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
+		IsBackground:    func(command []byte) bool { return !bidlog.StoresBids(command) },
+		HasFastFailover: nodeRuntime.Chain.Genesis.GetPeriod() < fastFailoverPeriod,
+		Machine:         machine, History: g.history, MaxFormat: replication.CurrentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ func TestFailoverTime(t *testing.T) {
 		roundTrip, limit time.Duration
 	}{
 		{"shutdown", shutDown, 500 * time.Microsecond, 15 * time.Millisecond},
-		{"kill", kill, 500 * time.Microsecond, 100 * time.Millisecond},
+		{"kill", kill, 500 * time.Microsecond, 15 * time.Millisecond},
 		{"pause", pause, 500 * time.Microsecond, 260 * time.Millisecond},
 		{"kill", kill, 80 * time.Millisecond, 600 * time.Millisecond},
 		{"pause", pause, 80 * time.Millisecond, 700 * time.Millisecond},

@@ -27,6 +27,7 @@ type Mesh interface {
 	Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error)
 	Handle(kind transport.Kind, handler func(from network.Identity, payload []byte))
 	HandleCall(kind transport.Kind, handler func(ctx context.Context, from network.Identity, request []byte) ([]byte, error))
+	HandleDisconnect(handler func(peer network.Identity))
 	IsConnected(peer network.Identity) bool
 	IsRaftLaneStalled(peer network.Identity) bool
 	GetWireLevel(peer network.Identity) int
@@ -59,6 +60,8 @@ type Config struct {
 	RetriesOpen bool
 	// IsBackground reports whether command is left out of the traffic that leadership follows. It may be nil.
 	IsBackground func(command []byte) bool
+	// HasFastFailover replaces a silent leader after as little as 50 ms instead of 200, and triples the heartbeats. All members must agree on it.
+	HasFastFailover bool
 	// History is nil if Machine keeps everything in the state database.
 	History History
 	Log     *slog.Logger

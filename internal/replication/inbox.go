@@ -42,6 +42,11 @@ func (i *inbox) registerHandlers() {
 	i.mesh.Handle(transport.KindCompactAppend, i.handleRaftMessage)
 	i.mesh.Handle(transport.KindCommand, i.handleCommand)
 	i.mesh.Handle(transport.KindCommandRequest, i.handleCommandRequest)
+	i.mesh.HandleDisconnect(func(peer network.Identity) {
+		if i.access.MayParticipate(peer) {
+			i.enqueueEnvelope(core.Envelope{From: peer, IsDisconnect: true})
+		}
+	})
 }
 
 func (i *inbox) useAssembler(use func(assembler *relay.Assembler, now time.Time)) {

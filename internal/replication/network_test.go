@@ -57,12 +57,13 @@ type callHandler = func(context.Context, network.Identity, []byte) ([]byte, erro
 
 // testMesh is one process's endpoint.
 type testMesh struct {
-	network      *testNetwork
-	self         network.Identity
-	handlers     map[transport.Kind]func(network.Identity, []byte)
-	callHandlers map[transport.Kind]callHandler
-	ctx          context.Context
-	disconnect   context.CancelFunc
+	network          *testNetwork
+	self             network.Identity
+	handlers         map[transport.Kind]func(network.Identity, []byte)
+	callHandlers     map[transport.Kind]callHandler
+	ctx              context.Context
+	disconnect       context.CancelFunc
+	handleDisconnect func(network.Identity)
 }
 
 func getTestIdentity(index int) network.Identity { return network.Identity{byte(index), 1} }
@@ -105,11 +106,23 @@ func (n *testNetwork) heal() { n.setFilter(nil) }
 
 func (n *testNetwork) newMesh(index int) *testMesh {
 	m := &testMesh{network: n, self: getTestIdentity(index), handlers: map[transport.Kind]func(network.Identity, []byte){}, callHandlers: map[transport.Kind]callHandler{}}
+	m.handleDisconnect = func(network.Identity) {}
 	m.ctx, m.disconnect = context.WithCancel(context.Background())
 	return m
 }
 
-func (m *testMesh) connect() { m.network.update(func() { m.network.meshes[m.self] = m }) }
+func (m *testMesh) connect() {
+	m.network.update(func() { m.network.meshes[m.self] = m })
+	context.AfterFunc(m.ctx, func() {
+		m.network.mutex.Lock()
+		defer m.network.mutex.Unlock()
+		for _, peer := range m.network.meshes {
+			time.AfterFunc(m.network.delay, func() { peer.handleDisconnect(m.self) })
+		}
+	})
+}
+
+func (m *testMesh) HandleDisconnect(handler func(network.Identity)) { m.handleDisconnect = handler }
 
 func (m *testMesh) findRemote(identity network.Identity) *testMesh {
 	m.network.mutex.Lock()

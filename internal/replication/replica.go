@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
@@ -114,7 +115,7 @@ func newReplica(g *Group) (*replica, error) {
 	r.core, err = core.New(core.Config{
 		Self: config.Self, Incarnation: membership.NewRandomID(),
 		Log: raftLog, Metadata: raftLog.GetMetadata(), Applied: applied, Members: members,
-		IsTrusted: g.store.IsTrusted(), SupersededBy: g.store.GetSupersedingLeader(),
+		IsTrusted: g.store.IsTrusted(), SupersededBy: g.store.GetSupersedingLeader(), HasFastFailover: config.HasFastFailover,
 		Membership: core.MembershipConfig{
 			InitialMembers: config.InitialMembers, Bootstrap: config.Bootstrap, MayFound: g.mayFound,
 			HasSetFilesAside: g.store.HasQuarantine() || g.store.GetSupersedingLeader() != nil,
@@ -151,7 +152,8 @@ func (r *replica) startWorkers() {
 func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 	defer core.RecoverRaftError(&err)
 	router, envelopes := r.group.router, r.group.inbox.envelopes
-	ticker := time.NewTicker(tickInterval)
+	heartbeatInterval, heartbeatCount := election.GetHeartbeatInterval(r.group.config.HasFastFailover), 0
+	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	for r.ctx.Err() == nil && !r.core.IsShutdownComplete() {
 		if err := r.handleOutput(r.core.TakeOutput(time.Now())); err != nil {
@@ -168,7 +170,11 @@ func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 				return errShutdown
 			}
 		case <-ticker.C:
-			r.startEvent().Tick(router.recentProposalBytes.Swap(0))
+			if heartbeatCount++; heartbeatCount%int(tickInterval/heartbeatInterval) == 0 {
+				r.startEvent().Tick(router.recentProposalBytes.Swap(0))
+			} else {
+				r.startEvent().CheckHeartbeat()
+			}
 		case task := <-r.tasks:
 			r.startEvent()
 			task()

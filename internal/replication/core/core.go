@@ -33,7 +33,7 @@ const (
 )
 
 const (
-	// The leader sends a heartbeat on every tick.
+	// The leader sends a heartbeat on every tick, and on every call of CheckHeartbeat.
 	tickInterval = election.TickInterval
 	// StatusInterval is the longest time between two statuses. Changes are sent at once, and a replica
 	// that is not caught up sends its status on every tick.
@@ -62,6 +62,9 @@ type Config struct {
 	// IsTrusted and SupersededBy are for recovery.NewMachine.
 	IsTrusted    bool
 	SupersededBy *recovery.SupersedingLeader
+
+	// HasFastFailover promises calls of CheckHeartbeat.
+	HasFastFailover bool
 
 	Membership MembershipConfig
 	// MinUncommittedBytes may enter the log however slow it is.
@@ -144,7 +147,7 @@ func New(config Config, input Input) (c *Core, err error) {
 	c.SetInput(input)
 	_, c.view.Last = config.Log.GetBounds()
 	c.recovery = recovery.NewMachine(&c.view, config.IsTrusted, config.SupersededBy)
-	c.leadership = &leadership{Machine: election.NewMachine(metadata.RaftID, input.Now), view: &c.view, log: c.log, canCampaign: c.canCampaign}
+	c.leadership = &leadership{Machine: election.NewMachine(metadata.RaftID, input.Now, config.HasFastFailover), view: &c.view, log: c.log, canCampaign: c.canCampaign}
 	c.reconciler = reconciler{MembershipConfig: config.Membership, view: &c.view}
 	c.monitor = monitor{view: &c.view, log: c.log}
 	c.node, err = raft.NewRawNode(&raft.Config{
@@ -240,11 +243,28 @@ func (c *Core) Tick(proposedBytes uint64) {
 	c.output.Report = report
 }
 
+// CheckHeartbeat is due at every election.GetHeartbeatInterval between two ticks.
+func (c *Core) CheckHeartbeat() {
+	c.leadership.Tick(c.view.Now, c.leadership.getFarthestRoundTrip())
+	if c.view.IsLeader() {
+		c.sendHeartbeats()
+	} else if c.leadership.detectLeaderFailure() {
+		c.forgetLeader()
+	}
+	if c.handleReady(); !c.view.HasLeader() {
+		c.reviewPeers()
+	}
+}
+
+func (c *Core) sendHeartbeats() {
+	c.stepMessage(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+}
+
 // tickLeader sends the heartbeats, and deposes a leader that holds up the group.
 func (c *Core) tickLeader() {
 	// Under packet loss Raft's clock advances at half the rate, which doubles checkQuorumTimeout.
 	if c.leadership.IsEveryMajorityLossy() && c.tickCount%2 == 0 {
-		c.stepMessage(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+		c.sendHeartbeats()
 	} else {
 		c.node.Tick()
 	}

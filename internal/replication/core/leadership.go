@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // maxSuccessorLag bounds the age of a successor's log, because proposals wait while it catches up.
@@ -98,6 +99,18 @@ func (l *leadership) detectLeaderFailure() bool {
 		return true
 	}
 	return false
+}
+
+// detectLeaderDisconnect reports whether the follower must forget its leader, because its connection to peer has closed.
+// That spares a failover the wait for a missing heartbeat. If the leader is running, its next heartbeat undoes it.
+func (l *leadership) detectLeaderDisconnect(peer network.Identity) bool {
+	v := l.view
+	if leader := v.Peers.FindByRaftID(v.LeaderID); !v.HasLeader() || leader == nil || leader.Identity != peer || v.Peers.IsConnected(peer) {
+		return false
+	}
+	l.log.Warn("leader is not responding", "is_disconnected", true)
+	l.placement.RecordLeaderFailure()
+	return true
 }
 
 // hasLossyLinks reports whether a majority of the voters has lossy links to raftID, and could elect one of its own.

@@ -18,7 +18,7 @@ import (
 
 // This file passes events to the Raft node, and turns its Ready into effects.
 
-// Envelope holds a Raft message, a status, or the index of a command that a follower requests.
+// Envelope holds a Raft message, a status, the index of a command that a follower requests, or the end of a connection.
 type Envelope struct {
 	From           network.Identity
 	Raft           *raftpb.Message
@@ -26,25 +26,31 @@ type Envelope struct {
 	RequestedIndex uint64
 	// IsCandidateOnly marks the status of a recovery candidate that may not take part in Raft.
 	IsCandidateOnly bool
+	IsDisconnect    bool
 }
 
 // ReceiveEnvelopes takes messages from authenticated peers.
 func (c *Core) ReceiveEnvelopes(envelopes []Envelope) {
-	hasStatus := false
+	isReviewDue := false
 	for _, envelope := range envelopes {
 		switch {
 		case envelope.Status != nil:
 			c.receiveStatus(envelope)
-			hasStatus = true
+			isReviewDue = true
 		case envelope.Raft != nil:
 			c.receiveRaftMessage(envelope.From, envelope.Raft)
+		case envelope.IsDisconnect:
+			if c.leadership.detectLeaderDisconnect(envelope.From) {
+				c.forgetLeader()
+				isReviewDue = true
+			}
 		case envelope.RequestedIndex <= c.view.Last.Index:
 			if command, isFound := c.proposer.findRequestedCommand(envelope.From, envelope.RequestedIndex); isFound {
 				c.sendMessage(Message{To: envelope.From, Kind: transport.KindCommand, Command: command})
 			}
 		}
 	}
-	if hasStatus {
+	if isReviewDue {
 		c.handleReady()
 		c.reviewPeers()
 	}

@@ -3,22 +3,39 @@ package election
 import "time"
 
 const (
-	// TickInterval is the time between two calls of Machine.Tick, and between two
-	// heartbeats of a leader.
+	// TickInterval is the time between two samples of the delays, links and proposals, and the longest between two heartbeats.
 	TickInterval = 50 * time.Millisecond
+	// fastHeartbeatsPerTick applies to a group with fast failover; see GetHeartbeatInterval.
+	fastHeartbeatsPerTick = 3
 
-	// minLeaderTimeout tolerates three lost heartbeats.
-	minLeaderTimeout = 4 * TickInterval
+	// usualLeaderTimeout tolerates three lost heartbeats.
+	usualLeaderTimeout = 4 * TickInterval
+	// minLeaderTimeout is what fast failover reaches once no heartbeat has been late for about 20 s.
+	minLeaderTimeout = TickInterval
 	// maxLeaderTimeout keeps a failover within the 3 s in which a round must open.
 	maxLeaderTimeout = 2 * time.Second
 	// jitterFactor is the ratio of the leader timeout to the recent jitter.
 	jitterFactor = 3
-	// jitterDecayDivisor gives the jitter a half-life of 100 ln 2 ticks, about 3.5 s.
-	jitterDecayDivisor = 100
+	// jitterDecayTime gives the jitter a half-life of about 3.5 s.
+	jitterDecayTime = 5 * time.Second
+	// baseDecayTime gives the base timeout a half-life of about 10 s. A busy machine's longest stalls are rare.
+	baseDecayTime = 15 * time.Second
 )
+
+// GetHeartbeatInterval returns the time between two heartbeats, and between two calls of Machine.Tick.
+// Fast failover costs CPU time, so it is only for a group whose rounds are shorter than the usual timeout.
+func GetHeartbeatInterval(hasFastFailover bool) time.Duration {
+	if hasFastFailover {
+		return TickInterval / fastHeartbeatsPerTick
+	}
+	return TickInterval
+}
 
 // detector is the failure detector of a Machine.
 type detector struct {
+	heartbeatInterval time.Duration
+	// baseTimeout is usualLeaderTimeout, unless the heartbeats are fast and have long been punctual.
+	baseTimeout time.Duration
 	// silence is the time without a message from the leader. It is counted in ticks,
 	// so that this process's own pauses do not add to it.
 	silence time.Duration
@@ -43,19 +60,22 @@ type suspicion struct {
 func (m *Machine) Tick(now time.Time, roundTrip time.Duration) {
 	d := &m.detector
 	d.isLossExpected = m.IsEveryMajorityLossy()
-	d.jitter -= d.jitter / jitterDecayDivisor
+	d.jitter -= d.jitter / (jitterDecayTime / d.heartbeatInterval)
+	if d.heartbeatInterval < TickInterval {
+		d.baseTimeout = max(minLeaderTimeout, d.baseTimeout-d.baseTimeout/(baseDecayTime/d.heartbeatInterval))
+	}
 	// A machine that delays this process's ticks probably delays the leader's too.
-	d.recordJitter(now.Sub(d.lastTickAt) - TickInterval)
+	d.recordJitter(now.Sub(d.lastTickAt) - d.heartbeatInterval)
 	d.lastTickAt, d.roundTrip = now, min(roundTrip, maxLeaderTimeout/4)
 }
 
 // CheckLeader counts one tick of silence, and reports whether the follower should
 // forget its leader. incarnation identifies the leader's process.
 func (d *detector) CheckLeader(incarnation uint64, isConnected bool) (silence time.Duration, hasFailed bool) {
-	d.silence += TickInterval
+	d.silence += d.heartbeatInterval
 	if !isConnected {
 		// The leader's own connection may still deliver, so one heartbeat must be missing.
-		return d.silence, d.silence > TickInterval
+		return d.silence, d.silence > d.heartbeatInterval
 	}
 	if d.silence <= d.getLeaderTimeout() {
 		return d.silence, false
@@ -67,7 +87,7 @@ func (d *detector) CheckLeader(incarnation uint64, isConnected bool) (silence ti
 // RecordLeaderContact reports an append or a heartbeat from the current leader.
 func (d *detector) RecordLeaderContact() {
 	// One tick of silence is the interval between heartbeats, and no jitter.
-	d.recordJitter(d.silence - TickInterval)
+	d.recordJitter(d.silence - d.heartbeatInterval)
 	d.silence = 0
 }
 
@@ -75,7 +95,7 @@ func (d *detector) RecordLeaderContact() {
 // suspected leader, it was only slow, and the timeout doubles.
 func (d *detector) RecordStatus(now time.Time, incarnation uint64) {
 	if incarnation == d.suspicion.incarnation && now.Sub(d.suspicion.raisedAt) < 2*maxLeaderTimeout {
-		d.jitter = max(d.jitter, min(2*d.suspicion.silence, maxLeaderTimeout)/jitterFactor)
+		d.recordJitter(min(2*d.suspicion.silence, maxLeaderTimeout) / jitterFactor)
 		d.suspicion = suspicion{}
 	}
 }
@@ -84,6 +104,7 @@ func (d *detector) RecordStatus(now time.Time, incarnation uint64) {
 func (d *detector) recordJitter(delay time.Duration) {
 	if delay < maxLeaderTimeout/2 {
 		d.jitter = max(d.jitter, delay)
+		d.baseTimeout = max(d.baseTimeout, min(jitterFactor*delay, usualLeaderTimeout))
 	}
 }
 
@@ -93,5 +114,5 @@ func (d *detector) getLeaderTimeout() time.Duration {
 	if d.isLossExpected {
 		return maxLeaderTimeout
 	}
-	return min(max(minLeaderTimeout, jitterFactor*d.jitter, TickInterval+2*d.roundTrip), maxLeaderTimeout)
+	return min(max(d.baseTimeout, jitterFactor*d.jitter, d.heartbeatInterval+2*d.roundTrip), maxLeaderTimeout)
 }

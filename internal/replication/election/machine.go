@@ -54,9 +54,10 @@ type View struct {
 }
 
 // NewMachine returns the state of a replica that starts without a leader.
-func NewMachine(raftID uint64, now time.Time) *Machine {
+func NewMachine(raftID uint64, now time.Time, hasFastFailover bool) *Machine {
 	return &Machine{
-		detector: detector{lastTickAt: now}, raftID: raftID, leaderLostAt: now, timerStartedAt: now,
+		detector: detector{heartbeatInterval: GetHeartbeatInterval(hasFastFailover), baseTimeout: usualLeaderTimeout, lastTickAt: now},
+		raftID:   raftID, leaderLostAt: now, timerStartedAt: now,
 		// Raft IDs are random, so the voters' back-offs differ.
 		random: rand.New(rand.NewPCG(raftID, uint64(now.UnixNano()))),
 	}

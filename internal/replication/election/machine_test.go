@@ -25,7 +25,7 @@ type script struct {
 
 func newFollower(roundTrip time.Duration) *script {
 	s := &script{now: time.Unix(1000, 0), scriptRoundTrip: roundTrip}
-	s.Machine = NewMachine(ownID, s.now)
+	s.Machine = NewMachine(ownID, s.now, false)
 	s.SetLeader(s.now, leaderID)
 	s.tickAfter(TickInterval)
 	return s
@@ -39,7 +39,7 @@ func (s *script) tickAfter(elapsed time.Duration) {
 // measureTimeout ticks until the silent leader is declared failed.
 func (s *script) measureTimeout(isConnected bool) time.Duration {
 	for {
-		s.tickAfter(TickInterval)
+		s.tickAfter(s.heartbeatInterval)
 		if silence, hasFailed := s.CheckLeader(leaderIncarnation, isConnected); hasFailed {
 			s.SetLeader(s.now, 0)
 			return silence
@@ -60,6 +60,32 @@ func TestLeaderTimeout(t *testing.T) {
 	require.Equal(t, 250*millisecond, newFollower(0).measureTimeout(true), "one site")
 	require.Equal(t, 250*millisecond, newFollower(80*millisecond).measureTimeout(true), "regions")
 	require.Equal(t, 500*millisecond, newFollower(200*millisecond).measureTimeout(true), "continents")
+}
+
+func TestFastFailoverNeedsPunctualHeartbeats(t *testing.T) {
+	const interval = TickInterval / fastHeartbeatsPerTick
+	s := &script{now: time.Unix(1000, 0)}
+	s.Machine = NewMachine(ownID, s.now, true)
+	// measureAfter receives a heartbeat on every tick for duration.
+	measureAfter := func(duration time.Duration) time.Duration {
+		s.SetLeader(s.now, leaderID)
+		for range duration / interval {
+			s.tickAfter(interval)
+			_, hasFailed := s.CheckLeader(leaderIncarnation, true)
+			require.False(t, hasFailed)
+			s.RecordLeaderContact()
+		}
+		return s.measureTimeout(true).Round(millisecond)
+	}
+	require.Equal(t, 200*millisecond, measureAfter(0), "after a start")
+	require.Equal(t, 67*millisecond, measureAfter(25*time.Second))
+	s.tickAfter(interval + 60*millisecond)
+	require.Equal(t, 100*millisecond, measureAfter(10*time.Second), "one late tick counts for long")
+	require.Equal(t, 67*millisecond, measureAfter(25*time.Second))
+	s.RecordStatus(s.now, leaderIncarnation)
+	require.Equal(t, 133*millisecond, measureAfter(0), "after a false suspicion")
+	s.scriptRoundTrip = 80 * millisecond
+	require.Equal(t, 183*millisecond, measureAfter(time.Minute), "regions")
 }
 
 func TestOwnPauseIsNotTheLeadersSilence(t *testing.T) {

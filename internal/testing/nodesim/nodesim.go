@@ -28,9 +28,11 @@ var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 // maxPrintedViolations applies to each check.
 const maxPrintedViolations = 3
 
-// Options selects a run and its outputs. Only Seed affects what happens.
+// Options selects a run and its outputs. Only Seed and Failover affect what happens.
 type Options struct {
 	Seed uint64
+	// Failover, if set, replaces the drawn plan with one of ListFailovers.
+	Failover string
 	// Output receives the plan, the events, the violations, and last the hash of the trace.
 	Output io.Writer
 	// Log receives the events and the logs of all nodes and clients.
@@ -63,6 +65,13 @@ type simulation struct {
 func Run(options Options) (violationCount int, err error) {
 	time.Sleep(time.Until(startTime))
 	s := &simulation{Options: options, plan: drawPlan(options.Seed), trace: sha256.New()}
+	runFaults := s.runSteps
+	if options.Failover != "" {
+		if s.plan, err = newFailoverPlan(options.Failover, options.Seed); err != nil {
+			return 0, err
+		}
+		runFaults = s.runFailover
+	}
 	s.Output = io.MultiWriter(options.Output, options.Log, s.trace)
 	slog.SetDefault(slog.New(slog.NewJSONHandler(prefixWriter{s.Log, "clients"}, nil)))
 	s.plan.printTo(s.Output)
@@ -76,7 +85,7 @@ func Run(options Options) (violationCount int, err error) {
 		Genesis: s.cluster.genesis, ExchangeKey: s.cluster.exchangeKey, Openers: s.cluster.listOpeners(),
 		BidRetention: s.plan.bidRetention,
 		Simulation: &scenario.Simulation{
-			Dial: s.cluster.clientHost.DialContext, MayRecover: s.plan.mayRecover(), RunFaults: s.runSteps, CompleteHistory: s.completeHistory,
+			Dial: s.cluster.clientHost.DialContext, MayRecover: s.plan.mayRecover(), RunFaults: runFaults, CompleteHistory: s.completeHistory,
 		},
 	})
 	if err != nil {
@@ -88,7 +97,9 @@ func Run(options Options) (violationCount int, err error) {
 		if err := json.NewEncoder(s.trace).Encode(report.Histories); err != nil {
 			return 0, err
 		}
-		s.checkProgress()
+		if s.checkProgress(); s.plan.failover != nil {
+			s.checkFailoverCost(report)
+		}
 	}
 	s.printViolations()
 	fmt.Fprintf(options.Output, "%x\n", s.trace.Sum(nil))

@@ -34,6 +34,8 @@ type plan struct {
 	// latency and syncDelay are those of healthy links and disks.
 	latency, syncDelay time.Duration
 	steps              []*step
+	// failover, if set, replaces the steps.
+	failover *failover
 }
 
 // step is one execution of an action.

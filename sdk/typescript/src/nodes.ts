@@ -16,6 +16,8 @@ import type { Role } from "./roster.js";
 
 /** How long all asked nodes may be silent before another one is asked too. */
 export const HEDGE_DELAY_MS = 150;
+/** Leaves room for a slow fsync or a garbage collection. */
+const MIN_UPLOAD_HEDGE_DELAY_MS = 25;
 /** Bounds how long a wrong local clock can postpone a hedge. */
 export const MAX_HEDGE_WAIT_MS = 2000;
 /** Applies until an answer is due. */
@@ -202,6 +204,9 @@ export class NodePool {
     const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, Refusal>()];
     const timeoutsMs = new Map<Endpoint, number>();
     let timer: ReturnType<typeof setTimeout> | undefined;
+    // Once the latency of uploads is known, a hedge must reach the round of its bids, however short the period is.
+    const uploadHedgeDelayMs = Math.min(Math.max(this.chain.genesis.periodMs / 4, MIN_UPLOAD_HEDGE_DELAY_MS), HEDGE_DELAY_MS);
+    const baseHedgeDelayMs = getUploadTimeMs && extraHedgeDelayMs > 0 ? uploadHedgeDelayMs : HEDGE_DELAY_MS;
     let passCount = 0;
     const initialFailureCount = this.#failureCount;
 
@@ -285,7 +290,7 @@ export class NodePool {
         clearTimeout(timer);
         const untried = listNodes().filter((candidate) => !tried.has(candidate) && !active.has(candidate));
         if (untried.length > 0) {
-          timer = setTimeout(hedge, HEDGE_DELAY_MS + extraHedgeDelayMs + clampTimeUntil(dueAtMs, MAX_HEDGE_WAIT_MS));
+          timer = setTimeout(hedge, baseHedgeDelayMs + extraHedgeDelayMs + clampTimeUntil(dueAtMs, MAX_HEDGE_WAIT_MS));
           for (const endpoint of untried.slice(0, count)) startAttempt(endpoint);
           return;
         }
