@@ -57,8 +57,8 @@ func Setup(runtime *node.Runtime) error {
 	}
 	// No task runs before Setup returns, so the cycle can be closed here.
 	shares.secretSource, err = epochkeys.New(epochkeys.Config{
-		Host: runtime.GetHost(), Data: runtime.Data, Keys: runtime.Keys, Schedule: source, Releases: releases, Auctions: auctions,
-		CheckHandover: registers.CheckHandover,
+		Host: runtime.GetHost(), Data: runtime.Data, Keys: runtime.Keys, Schedule: source, Releases: releases,
+		Auctions: auctions, LockReleases: locks.releases, CheckHandover: registers.CheckHandover,
 	})
 	if err != nil {
 		return err

@@ -21,7 +21,7 @@ type Config struct {
 	Schedule Schedule
 	Releases Releases
 	Auctions *auctionlog.Log
-	// LockReleases numbers its releases by lock. It is nil for a keyper that releases no auction key.
+	// LockReleases numbers its releases by lock.
 	LockReleases DurableReleases
 	// CheckHandover fails while the keyper lacks the registers of an earlier committee. It is nil for a keyper without registers.
 	CheckHandover func(predecessor *network.Roster) error

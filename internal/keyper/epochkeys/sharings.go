@@ -13,9 +13,6 @@ import (
 
 // getReleasedLock returns the lock through which the keyper has synced every release.
 func (s *services) getReleasedLock() auction.LockNumber {
-	if s.config.LockReleases == nil {
-		return 0
-	}
 	return auction.LockNumber(s.config.LockReleases.GetDurableThrough())
 }
 
