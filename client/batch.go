@@ -313,7 +313,7 @@ func (s *batchSender) sendUntilAnswered(b *batch, items []*submission) (remainin
 		}
 		answers.startCopy()
 		requestContext, releaseTransport := context.WithCancel(ctx)
-		request := &tuvalov1.SubmitBidsRequest{Bids: bids, AcceptReceiptPaths: true, Positions: encodePositions(items)}
+		request := &tuvalov1.SubmitBidsRequest{Bids: bids, AcceptReceiptPaths: true, IncludeReceivedAt: true, Positions: encodePositions(items)}
 		verdicts, err := s.sendRequest(gate.attachTo(requestContext), gateway, request)
 		releaseTransport()
 		gate.finishRequest()

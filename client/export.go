@@ -3,10 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -18,8 +21,13 @@ func (c *Client) ExportRound(ctx context.Context, output io.Writer, opened *Open
 	if err != nil {
 		return err
 	}
+	times, err := c.VerifyTimes(ctx, opened)
+	if err != nil {
+		return fmt.Errorf("export round %d: %w", round, err)
+	}
 	export := proof.RoundExport{
 		Chain: c.GetChain(), Entry: entry, Proof: proofs[0].Proof, BidSet: opened.BidSet, Root: opened.Root, GetBid: opened.GetSealedBid,
+		Times: times,
 	}
 	// The export has its own fields for the mark and the lost anchor.
 	export.Proof.Anchor = cmp.Or(opened.Anchor, export.Proof.Anchor, export.Proof.LostAnchor)
@@ -41,4 +49,18 @@ func (c *Client) ExportRound(ctx context.Context, output io.Writer, opened *Open
 		}
 	}
 	return proof.ExportRound(output, export)
+}
+
+// VerifyTimes returns the gateways' signatures on the ReceivedAt of the bids of opened. An opening leaves them unchecked, because
+// each time comes from its signer. After ErrInvalidAnswer, open the round again.
+func (c *Client) VerifyTimes(ctx context.Context, opened *OpenedRound) (proof.TimeRanges, error) {
+	times, hashes := opened.decrypted.times, convert.Map(opened.Bids, func(bid OpenedBid) network.Hash { return bid.Hash })
+	err := times.Verify(c.GetChain(), hashes)
+	if errors.Is(err, network.ErrUnknownRoster) {
+		if _, err := c.UpdateChain(ctx); err != nil {
+			return nil, err
+		}
+		err = times.Verify(c.GetChain(), hashes)
+	}
+	return times, markInvalid(err)
 }

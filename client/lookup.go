@@ -30,7 +30,7 @@ func (c *Client) LookupBid(ctx context.Context, trader ed25519.PrivateKey, id bi
 	}
 	identity := network.GetIdentity(trader)
 	signature := network.Sign(trader, bid.ComputeLookupDigest(c.GetChain().MarketID, identity, id))
-	request := &tuvalov1.LookupBidRequest{Trader: identity[:], BidId: id[:], Signature: signature[:]}
+	request := &tuvalov1.LookupBidRequest{Trader: identity[:], BidId: id[:], Signature: signature[:], IncludeReceivedAt: true}
 	lookup, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (Lookup, error) {
 		response, err := gateway.bids.LookupBid(ctx, connect.NewRequest(request))
 		if err != nil {

@@ -30,6 +30,7 @@ func newDecryptedBids(table *bidTable) *decryptedBids {
 		for index := first; index < end; index++ {
 			opened, buffer := &d.opened[index], d.getBuffer(index)
 			opened.Trader, opened.ID, opened.Hash = buffer.GetTrader(), buffer.GetID(), table.hashes[index]
+			opened.ReceivedAt = d.times.GetTime(uint64(index))
 		}
 	})
 	return d

@@ -10,7 +10,9 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/scheduler"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 const (
@@ -35,6 +37,8 @@ type bidRange struct {
 	data   []byte
 	sizes  []uint32
 	hashes []network.Hash
+	// times has no element or one for each bid. Its signature is verified only for an export.
+	times proof.SignedTimes
 }
 
 // fetcher fills an opening's table with the sealed bids that the gateways report.
@@ -108,6 +112,11 @@ func (f *fetcher) fetchRange(ctx context.Context, gateway *endpoint, firstIndex 
 	if err == nil && len(fetched.sizes) != count {
 		err = fmt.Errorf("answer has %d sealed bids, expected %d", len(fetched.sizes), count)
 	}
+	if times := response.Msg.GetReceiptTimes(); err == nil && times != nil {
+		if fetched.times, err = decodeAnswer((*convert.Reader).ReadSignedTimes, times); err == nil && len(times.GetReceivedAt()) != count {
+			err = fmt.Errorf("answer has %d receipt times, expected %d", len(times.GetReceivedAt()), count)
+		}
+	}
 	return fetched, markInvalid(err)
 }
 
@@ -116,7 +125,7 @@ func parseRange(target *bid.Target, data []byte, sizes []uint32) (parsed bidRang
 	if len(sizes) > maxFetchBids {
 		return parsed, fmt.Errorf("answer has %d sealed bids, limit %d", len(sizes), maxFetchBids)
 	}
-	parsed = bidRange{data, sizes, make([]network.Hash, len(sizes))}
+	parsed = bidRange{data: data, sizes: sizes, hashes: make([]network.Hash, len(sizes))}
 	for index, size := range sizes {
 		if uint64(size) > uint64(len(data)) {
 			return parsed, fmt.Errorf("sealed bid %d has the size %d, but %d bytes remain", index, size, len(data))

@@ -21,6 +21,7 @@ type heldBid struct {
 type heldBids struct {
 	ranges [][]byte
 	bids   []heldBid
+	times  proof.TimeRanges
 }
 
 func (h *heldBids) getBuffer(index uint32) bid.Buffer {
@@ -68,6 +69,9 @@ func newBidTable() *bidTable {
 func (t *bidTable) appendRange(added bidRange) {
 	held := heldBid{rangeIndex: uint32(len(t.ranges))}
 	t.ranges, t.hashes = append(t.ranges, added.data), append(t.hashes, added.hashes...)
+	if len(added.times.ReceivedAt) > 0 {
+		t.times = append(t.times, proof.TimeRange{FirstIndex: uint64(len(t.bids)), SignedTimes: added.times})
+	}
 	for _, size := range added.sizes {
 		index := uint32(len(t.bids))
 		held.offset, held.size, held.keySource = held.offset+held.size, size, index

@@ -14,6 +14,8 @@ type OpenedBid struct {
 	ID     bid.ID
 	// Hash equals the BidHash of the bid's receipt.
 	Hash network.Hash
+	// ReceivedAt equals that of the bid's receipt, unless the gateway that served the bid is faulty. ExportRound adds that gateway's signature.
+	ReceivedAt proof.ReceiptTime
 	// Invalid is set if the trader sealed the bid wrongly. Payload is then empty.
 	Invalid bool
 	// A Payload above 256 bytes shares a buffer of about 256 KiB with its neighbours, and a smaller one 4 KiB.

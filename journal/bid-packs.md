@@ -87,8 +87,7 @@ The running hash covers the time. Bid hashes, roots and bid sets do not.
 
 Released clients refuse a round whose size exceeds its count times the largest bid, and an extent does not say how many records have a time. `ReadRoundSize` therefore caps its result.
 
-Nothing sets the time yet. The remaining step adds it to the header of `commandAppendOrdered`, from the admission's arrival time once format 5 is active, and passes it to `AppendBid`.
-That command is unreleased, so the step needs no new format only until the next release.
+[receipt-times](receipt-times.md) describes what sets the time.
 
 ## The split of the store
 

@@ -29,6 +29,8 @@ var strictBase64 = base64.StdEncoding.Strict()
 type AuditedBid struct {
 	Sealed *bid.Sealed
 	Hash   network.Hash
+	// ReceivedAt is 0 if the export has no time for the bid.
+	ReceivedAt ReceiptTime
 	bid.Result
 }
 
@@ -43,6 +45,8 @@ type Audit struct {
 
 	chain *network.Chain
 	tree  *BidTree
+	// times are those that readBatches has seen so far.
+	times TimeRanges
 }
 
 // GetChain returns the rosters of the export, with which the round's receipts verify.
@@ -116,7 +120,14 @@ func AuditMarketRoundWith(ctx context.Context, chain *network.Chain, input io.Re
 	var hashes []network.Hash
 	err = runPipeline(ctx, func(submit submitFunc[[]AuditedBid]) error {
 		return audit.readBatches(lines, func(firstIndex uint64, batch [][]byte) error {
-			return submit(func() ([]AuditedBid, error) { return audit.openLines(ctx, openBatch, *emptyBatch, firstIndex, batch) })
+			times := audit.times
+			return submit(func() ([]AuditedBid, error) {
+				bids, err := audit.openLines(ctx, openBatch, *emptyBatch, firstIndex, batch)
+				for offset := range bids {
+					bids[offset].ReceivedAt = times.GetTime(firstIndex + uint64(offset))
+				}
+				return bids, err
+			})
 		})
 	}, func(bids []AuditedBid) error {
 		for _, audited := range bids {
@@ -130,11 +141,12 @@ func AuditMarketRoundWith(ctx context.Context, chain *network.Chain, input io.Re
 	if err != nil {
 		return nil, err
 	}
+	timesErr := audit.checkTimes(hashes)
 	tree := NewBidTree(hashes)
 	if err := tree.ComputeBidSet(audit.Round).checkEqual(audit.BidSet, "its signed bid set"); err != nil {
 		return nil, fmt.Errorf("the export was altered: %w", err)
 	}
-	if err := tree.CheckDistinct(audit.Round); err != nil {
+	if err := cmp.Or(tree.CheckDistinct(audit.Round), timesErr); err != nil {
 		return nil, err
 	}
 	audit.tree = tree
@@ -203,6 +215,12 @@ func (a *Audit) readBatches(input io.Reader, handle func(firstIndex uint64, batc
 		if len(line) == 0 {
 			continue
 		}
+		if line[0] == '{' {
+			if err := a.addTimes(line, bidCount); err != nil {
+				return err
+			}
+			continue
+		}
 		if bidCount++; bidCount > a.BidCount {
 			return fmt.Errorf("the export was altered: round %d has more than the %d bids that its signed bid set states", a.Round, a.BidCount)
 		}
@@ -220,20 +238,47 @@ func (a *Audit) readBatches(input io.Reader, handle func(firstIndex uint64, batc
 	return handle(bidCount-uint64(len(batch)), batch)
 }
 
+// addTimes parses a timesLine that precedes the bid at nextIndex.
+func (a *Audit) addTimes(line []byte, nextIndex uint64) error {
+	var parsed timesLine
+	stream := newJSONStream(bytes.NewReader(line), maxRecordSize)
+	if err := stream.readValue(&parsed); err != nil {
+		return fmt.Errorf("receipt_times before the bid at index %d: %w", nextIndex, err)
+	}
+	// The ranges must not overlap, which also bounds their memory.
+	var end uint64
+	if count := len(a.times); count > 0 {
+		end = a.times[count-1].FirstIndex + uint64(len(a.times[count-1].ReceivedAt))
+	}
+	if times := parsed.Times; !stream.isAtEnd() || times.FirstIndex != nextIndex || nextIndex < end || len(times.ReceivedAt) == 0 {
+		return fmt.Errorf("the export was altered: the receipt_times before the bid at index %d do not start with that bid", nextIndex)
+	}
+	a.times = append(a.times, parsed.Times)
+	return nil
+}
+
+func (a *Audit) checkTimes(hashes []network.Hash) error {
+	if err := a.times.Verify(a.chain, hashes); err != nil {
+		return fmt.Errorf("the export was altered: %w", err)
+	}
+	return nil
+}
+
 // checkSealedBids checks that the bids in input are those of the bid set. It opens none.
 func (a *Audit) checkSealedBids(input io.Reader) error {
-	var hasher OrderHasher
+	var hashes []network.Hash
 	err := a.readBatches(input, func(firstIndex uint64, batch [][]byte) error {
 		bids, err := parseBatch(firstIndex, batch)
 		for _, sealed := range bids {
-			hasher.AddHashes(sealed.ComputeHash())
+			hashes = append(hashes, sealed.ComputeHash())
 		}
 		return err
 	})
-	if err == nil && hasher.Sum() != a.OrderHash {
+	var hasher OrderHasher
+	if hasher.AddHashes(hashes...); err == nil && hasher.Sum() != a.OrderHash {
 		err = fmt.Errorf("the export was altered: its bids are not those of the signed bid set of round %d", a.Round)
 	}
-	return err
+	return cmp.Or(err, a.checkTimes(hashes))
 }
 
 func parseBatch(firstIndex uint64, lines [][]byte) ([]*bid.Sealed, error) {

@@ -18,9 +18,13 @@ const ExportFormatVersion = 1
 const streamBufferSize = 256 << 10
 
 // exportHeader is the first line of an export. Each further line is a JSON
-// string with one sealed bid in base64, in commit order.
+// string with one sealed bid in base64, in commit order, or a timesLine, which precedes the first of its bids.
 type exportHeader struct {
 	Round *exportedRound `json:"round_export"`
+}
+
+type timesLine struct {
+	Times TimeRange `json:"receipt_times"`
 }
 
 type exportedRound struct {
@@ -45,6 +49,7 @@ type RoundExport struct {
 	Root BidRoot
 	// LostAnchor is as in an Inclusion.
 	LostAnchor *Anchor
+	Times      TimeRanges
 	// GetBid returns the sealed bid at an index of the commit order.
 	GetBid func(index int) (*bid.Sealed, error)
 }
@@ -59,6 +64,10 @@ func ExportRound(output io.Writer, round RoundExport) error {
 	}})
 	var line []byte
 	for index := 0; uint64(index) < round.BidSet.BidCount && err == nil; index++ {
+		if len(round.Times) > 0 && round.Times[0].FirstIndex == uint64(index) {
+			_ = json.NewEncoder(buffered).Encode(timesLine{round.Times[0]}) // The next write returns the error.
+			round.Times = round.Times[1:]
+		}
 		var sealed *bid.Sealed
 		if sealed, err = round.GetBid(index); err == nil {
 			line = append(base64.StdEncoding.AppendEncode(append(line[:0], '"'), sealed.Bytes()), '"', '\n')

@@ -60,6 +60,8 @@ type Receipt struct {
 	Trader  network.Identity `json:"trader"`
 	BidID   bid.ID           `json:"bid_id"`
 	BidHash network.Hash     `json:"bid_hash"`
+	// ReceivedAt is signed through the first hash of Path. Without this field, the receipt still verifies.
+	ReceivedAt ReceiptTime `json:"received_at,omitzero"`
 	GatewaySignature
 	Path ReceiptPath `json:"path,omitempty"`
 	// TriggerTime is that of Round in RFC 3339, which the CLI adds for the reader. Verify checks it if it is set.
@@ -91,8 +93,9 @@ func (r *Receipt) buildStatement(marketID network.Hash) *digest.Builder {
 
 // Sign sets GatewaySignature. Roster rosterVersion must list the gateway that has key.
 func (r *Receipt) Sign(key ed25519.PrivateKey, marketID network.Hash, rosterVersion uint64) {
-	r.Path = ""
-	r.signStatement(key, rosterVersion, r.buildStatement(marketID))
+	r.Path = ReceiptPath(r.startPath(nil, marketID))
+	statement, _ := r.buildSignedStatement(marketID) // The path is valid.
+	r.signStatement(key, rosterVersion, statement)
 }
 
 // Verify checks that a gateway of chain signed the receipt.
@@ -118,7 +121,7 @@ func (r *Receipt) verifyWith(chain *network.Chain, isSigned signatureCheck) erro
 func (r *Receipt) VerifyBid(chain *network.Chain, sealed *bid.Sealed) error {
 	expected := NewReceipt(sealed)
 	expected.GatewaySignature, expected.Path, expected.TriggerTime, expected.ClientID = r.GatewaySignature, r.Path, r.TriggerTime, r.ClientID
-	if *r != expected {
+	if expected.ReceivedAt = r.ReceivedAt; *r != expected {
 		return fmt.Errorf("receipt for bid %s of round %d with hash %s does not describe bid %s of round %d with hash %s",
 			r.BidID, r.Round, r.BidHash, sealed.ID, sealed.Round, expected.BidHash)
 	}

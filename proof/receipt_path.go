@@ -7,13 +7,14 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// maxPathLength hashes let 64 receipts share a signature, which then costs less than their paths.
+// maxPathLength hashes let 64 receipts share a signature, which then costs less than their paths. Earlier verifiers have the same limit.
 const maxPathLength = 6
 
 // ReceiptPath holds the sibling hashes from a receipt up to the root that the gateway has signed. It is empty if
@@ -49,9 +50,22 @@ func buildRootStatement(marketID, root network.Hash) *digest.Builder {
 	return digest.New("tuvalo/receipt-root/v1").AddFixed(marketID[:]).AddFixed(root[:])
 }
 
+// startPath appends the digest of the receipt's time, if it has one. As the receipt's first sibling, the time
+// needs no signature of its own, and a verifier that does not know it sees an ordinary path.
+func (r *Receipt) startPath(path []byte, marketID network.Hash) []byte {
+	if r.ReceivedAt == 0 {
+		return path
+	}
+	sibling := buildTimesStatement(marketID, []network.Hash{r.BidHash}, []ReceiptTime{r.ReceivedAt}).Sum()
+	return append(path, sibling[:]...)
+}
+
 // buildSignedStatement returns what the gateway's signature covers: the receipt, or the root that its path leads to.
 func (r *Receipt) buildSignedStatement(marketID network.Hash) (*digest.Builder, error) {
 	statement := r.buildStatement(marketID)
+	if !strings.HasPrefix(string(r.Path), string(r.startPath(nil, marketID))) {
+		return nil, fmt.Errorf("received_at is %s, but the gateway has not signed that time", r.ReceivedAt)
+	}
 	if r.Path == "" {
 		return statement, nil
 	}
@@ -65,10 +79,14 @@ func (r *Receipt) buildSignedStatement(marketID network.Hash) (*digest.Builder, 
 	return buildRootStatement(marketID, node), nil
 }
 
-// SignReceipts is Sign for each of receipts, with one signature for up to 64 of them.
+// SignReceipts is Sign for each of receipts, with one signature for up to 64 of them, or 32 if any has a time.
 // A path shows how many receipts were signed together, so they should all go to one client.
 func SignReceipts(receipts []Receipt, key ed25519.PrivateKey, marketID network.Hash, rosterVersion uint64) {
-	for group := range slices.Chunk(receipts, 1<<maxPathLength) {
+	groupSize := 1 << maxPathLength
+	if slices.ContainsFunc(receipts, func(receipt Receipt) bool { return receipt.ReceivedAt != 0 }) {
+		groupSize /= 2
+	}
+	for group := range slices.Chunk(receipts, groupSize) {
 		if len(group) == 1 {
 			group[0].Sign(key, marketID, rosterVersion)
 			continue
@@ -85,8 +103,12 @@ func SignReceipts(receipts []Receipt, key ed25519.PrivateKey, marketID network.H
 // buildPaths returns the root of receipts, and sets paths to each one's path to it.
 func buildPaths(receipts []Receipt, paths [][]byte, marketID network.Hash) network.Hash {
 	if len(receipts) == 1 {
-		paths[0] = make([]byte, 0, maxPathLength*sha256.Size)
-		return receipts[0].buildStatement(marketID).Sum()
+		paths[0] = receipts[0].startPath(make([]byte, 0, maxPathLength*sha256.Size), marketID)
+		leaf := receipts[0].buildStatement(marketID).Sum()
+		if len(paths[0]) > 0 {
+			return hashSiblings(leaf, network.Hash(paths[0]))
+		}
+		return leaf
 	}
 	half := len(receipts) / 2
 	left, right := buildPaths(receipts[:half], paths[:half], marketID), buildPaths(receipts[half:], paths[half:], marketID)

@@ -110,6 +110,10 @@ func (d *Directory) savePending(ctx context.Context, opened *client.OpenedRound)
 	if err != nil {
 		return err
 	}
+	times, err := d.client.VerifyTimes(ctx, opened)
+	if err != nil {
+		return err
+	}
 	name := fmt.Sprintf(pendingNameFormat, opened.Release.Round, opened.BidSet.OrderHash[:], opened.Root.MayBeIncomplete)
 	path := filepath.Join(d.path, pendingDirectoryName, name)
 	if err := outputfile.CreateDirectory(filepath.Dir(path)); err != nil {
@@ -118,7 +122,7 @@ func (d *Directory) savePending(ctx context.Context, opened *client.OpenedRound)
 	return outputfile.Save(ctx, path, ExportPermissions, func(output io.Writer) error {
 		return proof.ExportRound(output, proof.RoundExport{
 			Chain: d.client.GetChain(), Entry: entry, Proof: proof.Proof{Release: opened.Release, Anchor: opened.Anchor},
-			BidSet: opened.BidSet, Root: opened.Root, GetBid: opened.GetSealedBid,
+			BidSet: opened.BidSet, Root: opened.Root, Times: times, GetBid: opened.GetSealedBid,
 		})
 	}, func(_, _ io.Reader) (bool, error) { return opened.Anchor != nil, nil })
 }

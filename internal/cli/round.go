@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // outputBufferSize is that of a pipe.
@@ -46,14 +47,15 @@ func (s *session) printReceivedRelease(release network.Release) error {
 }
 
 type bidOutput struct {
-	BidID   bid.ID
-	Trader  network.Identity
-	Status  string
-	Payload payloadBytes
-	BidHash network.Hash
+	BidID      bid.ID
+	Trader     network.Identity
+	Status     string
+	Payload    payloadBytes
+	BidHash    network.Hash
+	ReceivedAt proof.ReceiptTime
 }
 
-// appendJSON needs no escaping, since every value is hexadecimal or a fixed word.
+// appendJSON needs no escaping, since every value is hexadecimal, a time or a fixed word.
 // On a large round, encoding/json would take longer than the opening itself.
 func (b bidOutput) appendJSON(text []byte) []byte {
 	text = hex.AppendEncode(append(text, `{"bid_id":"`...), b.BidID[:])
@@ -61,6 +63,9 @@ func (b bidOutput) appendJSON(text []byte) []byte {
 	text = append(append(text, `","status":"`...), b.Status...)
 	text = hex.AppendEncode(append(text, `","payload":"`...), b.Payload)
 	text = hex.AppendEncode(append(text, `","bid_hash":"`...), b.BidHash[:])
+	if b.ReceivedAt != 0 {
+		text, _ = b.ReceivedAt.AppendText(append(text, `","received_at":"`...))
+	}
 	return append(text, `"}`...)
 }
 
@@ -102,7 +107,7 @@ func appendBid(text []byte, opened client.OpenedBid, asJSON bool) []byte {
 }
 
 func describeBid(opened client.OpenedBid) bidOutput {
-	output := bidOutput{BidID: opened.ID, Trader: opened.Trader, Status: "ok", Payload: opened.Payload, BidHash: opened.Hash}
+	output := bidOutput{BidID: opened.ID, Trader: opened.Trader, Status: "ok", Payload: opened.Payload, BidHash: opened.Hash, ReceivedAt: opened.ReceivedAt}
 	if opened.Invalid {
 		output.Status = "invalid"
 	}

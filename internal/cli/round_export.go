@@ -122,6 +122,7 @@ func auditFile(command *cobra.Command, auditRound auditFunc, buffer *bufio.Write
 	return auditRound(command.Context(), chain, input, func(audited proof.AuditedBid) error {
 		opened := client.OpenedBid{
 			Trader: audited.Sealed.Trader, ID: audited.Sealed.ID, Hash: audited.Hash, Invalid: audited.Invalid, Payload: audited.Payload,
+			ReceivedAt: audited.ReceivedAt,
 		}
 		_, _ = buffer.Write(append(appendBid(buffer.AvailableBuffer(), opened, isJSON(command)), '\n')) // Flush returns the first error.
 		return nil

@@ -11,6 +11,7 @@ package tuvalov1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -200,9 +201,11 @@ type SubmitBidsRequest struct {
 	// Lets the gateway sign the receipts of this request together, which is cheaper for both sides.
 	AcceptReceiptPaths bool `protobuf:"varint,2,opt,name=accept_receipt_paths,json=acceptReceiptPaths,proto3" json:"accept_receipt_paths,omitempty"`
 	// Empty, or one for each bid.
-	Positions     []*BidPosition `protobuf:"bytes,100,rep,name=positions,proto3" json:"positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Positions []*BidPosition `protobuf:"bytes,100,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Also returns `received_at` and its hash in `path`. Earlier verifiers refuse that field in a saved receipt.
+	IncludeReceivedAt bool `protobuf:"varint,150,opt,name=include_received_at,json=includeReceivedAt,proto3" json:"include_received_at,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitBidsRequest) Reset() {
@@ -254,6 +257,13 @@ func (x *SubmitBidsRequest) GetPositions() []*BidPosition {
 		return x.Positions
 	}
 	return nil
+}
+
+func (x *SubmitBidsRequest) GetIncludeReceivedAt() bool {
+	if x != nil {
+		return x.IncludeReceivedAt
+	}
+	return false
 }
 
 // Orders a bid among those of its trader that have the same session and round, across requests and gateways.
@@ -488,7 +498,10 @@ type Receipt struct {
 	RosterVersion uint64 `protobuf:"varint,7,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	Signature     []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The 32-byte sibling hashes from this receipt to the root that `signature` covers. Empty if it covers the receipt alone.
-	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
+	Path []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
+	// When the stored copy arrived, in whole microseconds, by the clock of the gateway that admitted it. The first hash
+	// of `path` covers it. Unset for a bid that was stored before data format 5.
+	ReceivedAt    *timestamppb.Timestamp `protobuf:"bytes,150,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +599,13 @@ func (x *Receipt) GetPath() []byte {
 	return nil
 }
 
+func (x *Receipt) GetReceivedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReceivedAt
+	}
+	return nil
+}
+
 type Refusal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reason  RefusalReason          `protobuf:"varint,1,opt,name=reason,proto3,enum=tuvalo.v1.RefusalReason" json:"reason,omitempty"`
@@ -662,6 +682,8 @@ type LookupBidRequest struct {
 	BidId  []byte                 `protobuf:"bytes,2,opt,name=bid_id,json=bidId,proto3" json:"bid_id,omitempty"`
 	// The trader's signature on the lookup digest.
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// As in SubmitBidsRequest.
+	IncludeReceivedAt bool `protobuf:"varint,150,opt,name=include_received_at,json=includeReceivedAt,proto3" json:"include_received_at,omitempty"`
 	// The name of the auction in which to look. The lookup digest then has its identity in the place of the market ID.
 	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -717,6 +739,13 @@ func (x *LookupBidRequest) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *LookupBidRequest) GetIncludeReceivedAt() bool {
+	if x != nil {
+		return x.IncludeReceivedAt
+	}
+	return false
 }
 
 func (x *LookupBidRequest) GetAuction() string {
@@ -1968,8 +1997,10 @@ type OpenedBid struct {
 	BidId   []byte `protobuf:"bytes,3,opt,name=bid_id,json=bidId,proto3" json:"bid_id,omitempty"`
 	BidHash []byte `protobuf:"bytes,4,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
 	// Set if the trader sealed the bid wrongly. The payload is then empty.
-	Invalid       bool   `protobuf:"varint,5,opt,name=invalid,proto3" json:"invalid,omitempty"`
-	Payload       []byte `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	Invalid bool   `protobuf:"varint,5,opt,name=invalid,proto3" json:"invalid,omitempty"`
+	Payload []byte `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
+	// As in Receipt, but unsigned.
+	ReceivedAt    *timestamppb.Timestamp `protobuf:"bytes,150,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2042,6 +2073,13 @@ func (x *OpenedBid) GetInvalid() bool {
 func (x *OpenedBid) GetPayload() []byte {
 	if x != nil {
 		return x.Payload
+	}
+	return nil
+}
+
+func (x *OpenedBid) GetReceivedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReceivedAt
 	}
 	return nil
 }
@@ -2951,11 +2989,12 @@ var File_tuvalo_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x14tuvalo/v1/node.proto\x1a\x18tuvalo/v1/recovery.proto\"\x8f\x01\n" +
+	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tuvalo/v1/network.proto\x1a\x14tuvalo/v1/node.proto\x1a\x18tuvalo/v1/recovery.proto\"\xc0\x01\n" +
 	"\x11SubmitBidsRequest\x12\x12\n" +
 	"\x04bids\x18\x01 \x03(\fR\x04bids\x120\n" +
 	"\x14accept_receipt_paths\x18\x02 \x01(\bR\x12acceptReceiptPaths\x124\n" +
-	"\tpositions\x18d \x03(\v2\x16.tuvalo.v1.BidPositionR\tpositions\"f\n" +
+	"\tpositions\x18d \x03(\v2\x16.tuvalo.v1.BidPositionR\tpositions\x12/\n" +
+	"\x13include_received_at\x18\x96\x01 \x01(\bR\x11includeReceivedAt\"f\n" +
 	"\vBidPosition\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x16\n" +
@@ -2970,7 +3009,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\aVerdict\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptH\x00R\areceipt\x12.\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tuvalo.v1.RefusalH\x00R\arefusalB\t\n" +
-	"\aoutcome\"\xf2\x01\n" +
+	"\aoutcome\"\xb0\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2980,16 +3019,19 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\agateway\x18\x06 \x01(\fR\agateway\x12%\n" +
 	"\x0eroster_version\x18\a \x01(\x04R\rrosterVersion\x12\x1c\n" +
 	"\tsignature\x18\b \x01(\fR\tsignature\x12\x12\n" +
-	"\x04path\x18\t \x01(\fR\x04path\"\xaf\x01\n" +
+	"\x04path\x18\t \x01(\fR\x04path\x12<\n" +
+	"\vreceived_at\x18\x96\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"receivedAt\"\xaf\x01\n" +
 	"\aRefusal\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.tuvalo.v1.RefusalReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
 	"\x14last_scheduled_round\x18\x03 \x01(\x04R\x12lastScheduledRound\x12&\n" +
-	"\x05limit\x18\x04 \x01(\x0e2\x10.tuvalo.v1.LimitR\x05limit\"z\n" +
+	"\x05limit\x18\x04 \x01(\x0e2\x10.tuvalo.v1.LimitR\x05limit\"\xab\x01\n" +
 	"\x10LookupBidRequest\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x15\n" +
 	"\x06bid_id\x18\x02 \x01(\fR\x05bidId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x19\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12/\n" +
+	"\x13include_received_at\x18\x96\x01 \x01(\bR\x11includeReceivedAt\x12\x19\n" +
 	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\xb5\x01\n" +
 	"\x11LookupBidResponse\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptR\areceipt\x12!\n" +
@@ -3086,14 +3128,16 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\fstripe_count\x18\x03 \x01(\rR\vstripeCount\"p\n" +
 	"\x11OpenRoundResponse\x12(\n" +
 	"\x04bids\x18\x01 \x03(\v2\x14.tuvalo.v1.OpenedBidR\x04bids\x121\n" +
-	"\asummary\x18\x02 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\"\x9f\x01\n" +
+	"\asummary\x18\x02 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\"\xdd\x01\n" +
 	"\tOpenedBid\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06trader\x18\x02 \x01(\fR\x06trader\x12\x15\n" +
 	"\x06bid_id\x18\x03 \x01(\fR\x05bidId\x12\x19\n" +
 	"\bbid_hash\x18\x04 \x01(\fR\abidHash\x12\x18\n" +
 	"\ainvalid\x18\x05 \x01(\bR\ainvalid\x12\x18\n" +
-	"\apayload\x18\x06 \x01(\fR\apayload\"\xd9\x02\n" +
+	"\apayload\x18\x06 \x01(\fR\apayload\x12<\n" +
+	"\vreceived_at\x18\x96\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"receivedAt\"\xd9\x02\n" +
 	"\fRoundSummary\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x12&\n" +
 	"\x04root\x18\x02 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12(\n" +
@@ -3261,92 +3305,95 @@ var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(*ListTradersResponse)(nil),     // 41: tuvalo.v1.ListTradersResponse
 	(*SetCutoffMarginRequest)(nil),  // 42: tuvalo.v1.SetCutoffMarginRequest
 	(*SetCutoffMarginResponse)(nil), // 43: tuvalo.v1.SetCutoffMarginResponse
-	(*IncompleteRounds)(nil),        // 44: tuvalo.v1.IncompleteRounds
-	(*Anchor)(nil),                  // 45: tuvalo.v1.Anchor
-	(RoundAnchorStatus)(0),          // 46: tuvalo.v1.RoundAnchorStatus
-	(*Vote)(nil),                    // 47: tuvalo.v1.Vote
-	(*ScheduleRecords)(nil),         // 48: tuvalo.v1.ScheduleRecords
-	(*Release)(nil),                 // 49: tuvalo.v1.Release
-	(*Attestation)(nil),             // 50: tuvalo.v1.Attestation
-	(*SignedBidSet)(nil),            // 51: tuvalo.v1.SignedBidSet
+	(*timestamppb.Timestamp)(nil),   // 44: google.protobuf.Timestamp
+	(*IncompleteRounds)(nil),        // 45: tuvalo.v1.IncompleteRounds
+	(*Anchor)(nil),                  // 46: tuvalo.v1.Anchor
+	(RoundAnchorStatus)(0),          // 47: tuvalo.v1.RoundAnchorStatus
+	(*Vote)(nil),                    // 48: tuvalo.v1.Vote
+	(*ScheduleRecords)(nil),         // 49: tuvalo.v1.ScheduleRecords
+	(*Release)(nil),                 // 50: tuvalo.v1.Release
+	(*Attestation)(nil),             // 51: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),            // 52: tuvalo.v1.SignedBidSet
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: tuvalo.v1.SubmitBidsRequest.positions:type_name -> tuvalo.v1.BidPosition
 	5,  // 1: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
 	6,  // 2: tuvalo.v1.Verdict.receipt:type_name -> tuvalo.v1.Receipt
 	7,  // 3: tuvalo.v1.Verdict.refusal:type_name -> tuvalo.v1.Refusal
-	1,  // 4: tuvalo.v1.Refusal.reason:type_name -> tuvalo.v1.RefusalReason
-	0,  // 5: tuvalo.v1.Refusal.limit:type_name -> tuvalo.v1.Limit
-	6,  // 6: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
-	6,  // 7: tuvalo.v1.ListBidsResponse.receipts:type_name -> tuvalo.v1.Receipt
-	44, // 8: tuvalo.v1.ListBidsResponse.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
-	12, // 9: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
-	12, // 10: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
-	17, // 11: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
-	45, // 12: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
-	46, // 13: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	47, // 14: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
-	45, // 15: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
-	24, // 16: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	48, // 17: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
-	49, // 18: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	50, // 19: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	50, // 20: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	45, // 21: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
-	12, // 22: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
-	45, // 23: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
-	46, // 24: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	47, // 25: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
-	27, // 26: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	28, // 27: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	49, // 28: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	12, // 29: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	51, // 30: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	45, // 31: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	46, // 32: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	47, // 33: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
-	28, // 34: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	33, // 35: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	36, // 36: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	37, // 37: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	36, // 38: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	37, // 39: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	33, // 40: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	2,  // 41: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	8,  // 42: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	10, // 43: tuvalo.v1.BidService.ListBids:input_type -> tuvalo.v1.ListBidsRequest
-	18, // 44: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	13, // 45: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	15, // 46: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
-	20, // 47: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	21, // 48: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
-	25, // 49: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	29, // 50: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	31, // 51: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	34, // 52: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	38, // 53: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	40, // 54: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	42, // 55: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	4,  // 56: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	9,  // 57: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	11, // 58: tuvalo.v1.BidService.ListBids:output_type -> tuvalo.v1.ListBidsResponse
-	19, // 59: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	14, // 60: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	16, // 61: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
-	23, // 62: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	22, // 63: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
-	26, // 64: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	30, // 65: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	32, // 66: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	35, // 67: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	39, // 68: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	41, // 69: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	43, // 70: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	56, // [56:71] is the sub-list for method output_type
-	41, // [41:56] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	44, // 4: tuvalo.v1.Receipt.received_at:type_name -> google.protobuf.Timestamp
+	1,  // 5: tuvalo.v1.Refusal.reason:type_name -> tuvalo.v1.RefusalReason
+	0,  // 6: tuvalo.v1.Refusal.limit:type_name -> tuvalo.v1.Limit
+	6,  // 7: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
+	6,  // 8: tuvalo.v1.ListBidsResponse.receipts:type_name -> tuvalo.v1.Receipt
+	45, // 9: tuvalo.v1.ListBidsResponse.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
+	12, // 10: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
+	12, // 11: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
+	17, // 12: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
+	46, // 13: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
+	47, // 14: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	48, // 15: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
+	46, // 16: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
+	24, // 17: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
+	49, // 18: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
+	50, // 19: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	51, // 20: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	51, // 21: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	46, // 22: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	12, // 23: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
+	46, // 24: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
+	47, // 25: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	48, // 26: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
+	27, // 27: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	28, // 28: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	44, // 29: tuvalo.v1.OpenedBid.received_at:type_name -> google.protobuf.Timestamp
+	50, // 30: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	12, // 31: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	52, // 32: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	46, // 33: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	47, // 34: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	48, // 35: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
+	28, // 36: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	33, // 37: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	36, // 38: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	37, // 39: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	36, // 40: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	37, // 41: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	33, // 42: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	2,  // 43: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	8,  // 44: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	10, // 45: tuvalo.v1.BidService.ListBids:input_type -> tuvalo.v1.ListBidsRequest
+	18, // 46: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	13, // 47: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	15, // 48: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
+	20, // 49: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	21, // 50: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
+	25, // 51: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	29, // 52: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	31, // 53: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	34, // 54: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	38, // 55: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	40, // 56: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	42, // 57: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	4,  // 58: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	9,  // 59: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	11, // 60: tuvalo.v1.BidService.ListBids:output_type -> tuvalo.v1.ListBidsResponse
+	19, // 61: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	14, // 62: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	16, // 63: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
+	23, // 64: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	22, // 65: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
+	26, // 66: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	30, // 67: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	32, // 68: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	35, // 69: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	39, // 70: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	41, // 71: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	43, // 72: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	58, // [58:73] is the sub-list for method output_type
+	43, // [43:58] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }

@@ -268,6 +268,8 @@ type GetSealedBidsResponse struct {
 	SealedBids []byte `protobuf:"bytes,1,opt,name=sealed_bids,json=sealedBids,proto3" json:"sealed_bids,omitempty"`
 	// The size of each.
 	Sizes []uint32 `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// Unset if none of the bids has a time.
+	ReceiptTimes *ReceiptTimes `protobuf:"bytes,150,opt,name=receipt_times,json=receiptTimes,proto3" json:"receipt_times,omitempty"`
 	// As in GetBidRootResponse.
 	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -318,9 +320,86 @@ func (x *GetSealedBidsResponse) GetSizes() []uint32 {
 	return nil
 }
 
+func (x *GetSealedBidsResponse) GetReceiptTimes() *ReceiptTimes {
+	if x != nil {
+		return x.ReceiptTimes
+	}
+	return nil
+}
+
 func (x *GetSealedBidsResponse) GetAuctionIdentity() []byte {
 	if x != nil {
 		return x.AuctionIdentity
+	}
+	return nil
+}
+
+// A gateway's signed statement of the `received_at` of consecutive bids.
+type ReceiptTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each bid, microseconds since 1970, or 0 if it has no time.
+	ReceivedAt    []int64 `protobuf:"fixed64,1,rep,packed,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
+	Gateway       []byte  `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	RosterVersion uint64  `protobuf:"varint,3,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Signature     []byte  `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptTimes) Reset() {
+	*x = ReceiptTimes{}
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptTimes) ProtoMessage() {}
+
+func (x *ReceiptTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptTimes.ProtoReflect.Descriptor instead.
+func (*ReceiptTimes) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReceiptTimes) GetReceivedAt() []int64 {
+	if x != nil {
+		return x.ReceivedAt
+	}
+	return nil
+}
+
+func (x *ReceiptTimes) GetGateway() []byte {
+	if x != nil {
+		return x.Gateway
+	}
+	return nil
+}
+
+func (x *ReceiptTimes) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *ReceiptTimes) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -340,7 +419,7 @@ type GetPairingValuesRequest struct {
 
 func (x *GetPairingValuesRequest) Reset() {
 	*x = GetPairingValuesRequest{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +431,7 @@ func (x *GetPairingValuesRequest) String() string {
 func (*GetPairingValuesRequest) ProtoMessage() {}
 
 func (x *GetPairingValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +444,7 @@ func (x *GetPairingValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPairingValuesRequest.ProtoReflect.Descriptor instead.
 func (*GetPairingValuesRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetPairingValuesRequest) GetRound() uint64 {
@@ -408,7 +487,7 @@ type GetPairingValuesResponse struct {
 
 func (x *GetPairingValuesResponse) Reset() {
 	*x = GetPairingValuesResponse{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +499,7 @@ func (x *GetPairingValuesResponse) String() string {
 func (*GetPairingValuesResponse) ProtoMessage() {}
 
 func (x *GetPairingValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +512,7 @@ func (x *GetPairingValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPairingValuesResponse.ProtoReflect.Descriptor instead.
 func (*GetPairingValuesResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetPairingValuesResponse) GetValues() []byte {
@@ -466,7 +545,7 @@ type OpenerRound struct {
 
 func (x *OpenerRound) Reset() {
 	*x = OpenerRound{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +557,7 @@ func (x *OpenerRound) String() string {
 func (*OpenerRound) ProtoMessage() {}
 
 func (x *OpenerRound) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +570,7 @@ func (x *OpenerRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenerRound.ProtoReflect.Descriptor instead.
 func (*OpenerRound) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenerRound) GetNetworkId() []byte {
@@ -544,7 +623,7 @@ type DeriveBidKeysRequest struct {
 
 func (x *DeriveBidKeysRequest) Reset() {
 	*x = DeriveBidKeysRequest{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +635,7 @@ func (x *DeriveBidKeysRequest) String() string {
 func (*DeriveBidKeysRequest) ProtoMessage() {}
 
 func (x *DeriveBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +648,7 @@ func (x *DeriveBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeriveBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*DeriveBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeriveBidKeysRequest) GetRound() *OpenerRound {
@@ -610,7 +689,7 @@ type DeriveBidKeysResponse struct {
 
 func (x *DeriveBidKeysResponse) Reset() {
 	*x = DeriveBidKeysResponse{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +701,7 @@ func (x *DeriveBidKeysResponse) String() string {
 func (*DeriveBidKeysResponse) ProtoMessage() {}
 
 func (x *DeriveBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +714,7 @@ func (x *DeriveBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeriveBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*DeriveBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeriveBidKeysResponse) GetKeys() []byte {
@@ -659,7 +738,7 @@ type ComputePairingValuesRequest struct {
 
 func (x *ComputePairingValuesRequest) Reset() {
 	*x = ComputePairingValuesRequest{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +750,7 @@ func (x *ComputePairingValuesRequest) String() string {
 func (*ComputePairingValuesRequest) ProtoMessage() {}
 
 func (x *ComputePairingValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +763,7 @@ func (x *ComputePairingValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputePairingValuesRequest.ProtoReflect.Descriptor instead.
 func (*ComputePairingValuesRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ComputePairingValuesRequest) GetRound() *OpenerRound {
@@ -725,7 +804,7 @@ type ComputePairingValuesResponse struct {
 
 func (x *ComputePairingValuesResponse) Reset() {
 	*x = ComputePairingValuesResponse{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +816,7 @@ func (x *ComputePairingValuesResponse) String() string {
 func (*ComputePairingValuesResponse) ProtoMessage() {}
 
 func (x *ComputePairingValuesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +829,7 @@ func (x *ComputePairingValuesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputePairingValuesResponse.ProtoReflect.Descriptor instead.
 func (*ComputePairingValuesResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ComputePairingValuesResponse) GetValues() []byte {
@@ -769,7 +848,7 @@ type SetRoundKeyRequest struct {
 
 func (x *SetRoundKeyRequest) Reset() {
 	*x = SetRoundKeyRequest{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +860,7 @@ func (x *SetRoundKeyRequest) String() string {
 func (*SetRoundKeyRequest) ProtoMessage() {}
 
 func (x *SetRoundKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +873,7 @@ func (x *SetRoundKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoundKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetRoundKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetRoundKeyRequest) GetRound() *OpenerRound {
@@ -812,7 +891,7 @@ type SetRoundKeyResponse struct {
 
 func (x *SetRoundKeyResponse) Reset() {
 	*x = SetRoundKeyResponse{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +903,7 @@ func (x *SetRoundKeyResponse) String() string {
 func (*SetRoundKeyResponse) ProtoMessage() {}
 
 func (x *SetRoundKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +916,7 @@ func (x *SetRoundKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoundKeyResponse.ProtoReflect.Descriptor instead.
 func (*SetRoundKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{12}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{13}
 }
 
 type SupplyReleasesRequest struct {
@@ -850,7 +929,7 @@ type SupplyReleasesRequest struct {
 
 func (x *SupplyReleasesRequest) Reset() {
 	*x = SupplyReleasesRequest{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +941,7 @@ func (x *SupplyReleasesRequest) String() string {
 func (*SupplyReleasesRequest) ProtoMessage() {}
 
 func (x *SupplyReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +954,7 @@ func (x *SupplyReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplyReleasesRequest.ProtoReflect.Descriptor instead.
 func (*SupplyReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{13}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SupplyReleasesRequest) GetReleases() []*Release {
@@ -895,7 +974,7 @@ type SupplyReleasesResponse struct {
 
 func (x *SupplyReleasesResponse) Reset() {
 	*x = SupplyReleasesResponse{}
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +986,7 @@ func (x *SupplyReleasesResponse) String() string {
 func (*SupplyReleasesResponse) ProtoMessage() {}
 
 func (x *SupplyReleasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_opening_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +999,7 @@ func (x *SupplyReleasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupplyReleasesResponse.ProtoReflect.Descriptor instead.
 func (*SupplyReleasesResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{14}
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SupplyReleasesResponse) GetFirstMissingRound() uint64 {
@@ -954,12 +1033,19 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x19\n" +
-	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"z\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\xb9\x01\n" +
 	"\x15GetSealedBidsResponse\x12\x1f\n" +
 	"\vsealed_bids\x18\x01 \x01(\fR\n" +
 	"sealedBids\x12\x14\n" +
-	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12*\n" +
-	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\x80\x01\n" +
+	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12=\n" +
+	"\rreceipt_times\x18\x96\x01 \x01(\v2\x17.tuvalo.v1.ReceiptTimesR\freceiptTimes\x12*\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\x8e\x01\n" +
+	"\fReceiptTimes\x12\x1f\n" +
+	"\vreceived_at\x18\x01 \x03(\x10R\n" +
+	"receivedAt\x12\x18\n" +
+	"\agateway\x18\x02 \x01(\fR\agateway\x12%\n" +
+	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x80\x01\n" +
 	"\x17GetPairingValuesRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1a\n" +
@@ -1020,57 +1106,59 @@ func file_tuvalo_v1_opening_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_opening_proto_rawDescData
 }
 
-var file_tuvalo_v1_opening_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tuvalo_v1_opening_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tuvalo_v1_opening_proto_goTypes = []any{
 	(*WatchOpeningRequest)(nil),          // 0: tuvalo.v1.WatchOpeningRequest
 	(*WatchOpeningResponse)(nil),         // 1: tuvalo.v1.WatchOpeningResponse
 	(*GetSealedBidsRequest)(nil),         // 2: tuvalo.v1.GetSealedBidsRequest
 	(*GetSealedBidsResponse)(nil),        // 3: tuvalo.v1.GetSealedBidsResponse
-	(*GetPairingValuesRequest)(nil),      // 4: tuvalo.v1.GetPairingValuesRequest
-	(*GetPairingValuesResponse)(nil),     // 5: tuvalo.v1.GetPairingValuesResponse
-	(*OpenerRound)(nil),                  // 6: tuvalo.v1.OpenerRound
-	(*DeriveBidKeysRequest)(nil),         // 7: tuvalo.v1.DeriveBidKeysRequest
-	(*DeriveBidKeysResponse)(nil),        // 8: tuvalo.v1.DeriveBidKeysResponse
-	(*ComputePairingValuesRequest)(nil),  // 9: tuvalo.v1.ComputePairingValuesRequest
-	(*ComputePairingValuesResponse)(nil), // 10: tuvalo.v1.ComputePairingValuesResponse
-	(*SetRoundKeyRequest)(nil),           // 11: tuvalo.v1.SetRoundKeyRequest
-	(*SetRoundKeyResponse)(nil),          // 12: tuvalo.v1.SetRoundKeyResponse
-	(*SupplyReleasesRequest)(nil),        // 13: tuvalo.v1.SupplyReleasesRequest
-	(*SupplyReleasesResponse)(nil),       // 14: tuvalo.v1.SupplyReleasesResponse
-	(*SignedBidSet)(nil),                 // 15: tuvalo.v1.SignedBidSet
-	(*RoundSummary)(nil),                 // 16: tuvalo.v1.RoundSummary
-	(*BidRoot)(nil),                      // 17: tuvalo.v1.BidRoot
-	(*Anchor)(nil),                       // 18: tuvalo.v1.Anchor
-	(*Release)(nil),                      // 19: tuvalo.v1.Release
+	(*ReceiptTimes)(nil),                 // 4: tuvalo.v1.ReceiptTimes
+	(*GetPairingValuesRequest)(nil),      // 5: tuvalo.v1.GetPairingValuesRequest
+	(*GetPairingValuesResponse)(nil),     // 6: tuvalo.v1.GetPairingValuesResponse
+	(*OpenerRound)(nil),                  // 7: tuvalo.v1.OpenerRound
+	(*DeriveBidKeysRequest)(nil),         // 8: tuvalo.v1.DeriveBidKeysRequest
+	(*DeriveBidKeysResponse)(nil),        // 9: tuvalo.v1.DeriveBidKeysResponse
+	(*ComputePairingValuesRequest)(nil),  // 10: tuvalo.v1.ComputePairingValuesRequest
+	(*ComputePairingValuesResponse)(nil), // 11: tuvalo.v1.ComputePairingValuesResponse
+	(*SetRoundKeyRequest)(nil),           // 12: tuvalo.v1.SetRoundKeyRequest
+	(*SetRoundKeyResponse)(nil),          // 13: tuvalo.v1.SetRoundKeyResponse
+	(*SupplyReleasesRequest)(nil),        // 14: tuvalo.v1.SupplyReleasesRequest
+	(*SupplyReleasesResponse)(nil),       // 15: tuvalo.v1.SupplyReleasesResponse
+	(*SignedBidSet)(nil),                 // 16: tuvalo.v1.SignedBidSet
+	(*RoundSummary)(nil),                 // 17: tuvalo.v1.RoundSummary
+	(*BidRoot)(nil),                      // 18: tuvalo.v1.BidRoot
+	(*Anchor)(nil),                       // 19: tuvalo.v1.Anchor
+	(*Release)(nil),                      // 20: tuvalo.v1.Release
 }
 var file_tuvalo_v1_opening_proto_depIdxs = []int32{
-	15, // 0: tuvalo.v1.WatchOpeningResponse.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	16, // 1: tuvalo.v1.WatchOpeningResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	17, // 2: tuvalo.v1.WatchOpeningResponse.root:type_name -> tuvalo.v1.BidRoot
-	18, // 3: tuvalo.v1.WatchOpeningResponse.anchor:type_name -> tuvalo.v1.Anchor
-	6,  // 4: tuvalo.v1.DeriveBidKeysRequest.round:type_name -> tuvalo.v1.OpenerRound
-	6,  // 5: tuvalo.v1.ComputePairingValuesRequest.round:type_name -> tuvalo.v1.OpenerRound
-	6,  // 6: tuvalo.v1.SetRoundKeyRequest.round:type_name -> tuvalo.v1.OpenerRound
-	19, // 7: tuvalo.v1.SupplyReleasesRequest.releases:type_name -> tuvalo.v1.Release
-	0,  // 8: tuvalo.v1.OpeningService.WatchOpening:input_type -> tuvalo.v1.WatchOpeningRequest
-	2,  // 9: tuvalo.v1.OpeningService.GetSealedBids:input_type -> tuvalo.v1.GetSealedBidsRequest
-	4,  // 10: tuvalo.v1.OpeningService.GetPairingValues:input_type -> tuvalo.v1.GetPairingValuesRequest
-	13, // 11: tuvalo.v1.OpeningService.SupplyReleases:input_type -> tuvalo.v1.SupplyReleasesRequest
-	7,  // 12: tuvalo.v1.OpenerService.DeriveBidKeys:input_type -> tuvalo.v1.DeriveBidKeysRequest
-	9,  // 13: tuvalo.v1.OpenerService.ComputePairingValues:input_type -> tuvalo.v1.ComputePairingValuesRequest
-	11, // 14: tuvalo.v1.OpenerService.SetRoundKey:input_type -> tuvalo.v1.SetRoundKeyRequest
-	1,  // 15: tuvalo.v1.OpeningService.WatchOpening:output_type -> tuvalo.v1.WatchOpeningResponse
-	3,  // 16: tuvalo.v1.OpeningService.GetSealedBids:output_type -> tuvalo.v1.GetSealedBidsResponse
-	5,  // 17: tuvalo.v1.OpeningService.GetPairingValues:output_type -> tuvalo.v1.GetPairingValuesResponse
-	14, // 18: tuvalo.v1.OpeningService.SupplyReleases:output_type -> tuvalo.v1.SupplyReleasesResponse
-	8,  // 19: tuvalo.v1.OpenerService.DeriveBidKeys:output_type -> tuvalo.v1.DeriveBidKeysResponse
-	10, // 20: tuvalo.v1.OpenerService.ComputePairingValues:output_type -> tuvalo.v1.ComputePairingValuesResponse
-	12, // 21: tuvalo.v1.OpenerService.SetRoundKey:output_type -> tuvalo.v1.SetRoundKeyResponse
-	15, // [15:22] is the sub-list for method output_type
-	8,  // [8:15] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 0: tuvalo.v1.WatchOpeningResponse.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	17, // 1: tuvalo.v1.WatchOpeningResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	18, // 2: tuvalo.v1.WatchOpeningResponse.root:type_name -> tuvalo.v1.BidRoot
+	19, // 3: tuvalo.v1.WatchOpeningResponse.anchor:type_name -> tuvalo.v1.Anchor
+	4,  // 4: tuvalo.v1.GetSealedBidsResponse.receipt_times:type_name -> tuvalo.v1.ReceiptTimes
+	7,  // 5: tuvalo.v1.DeriveBidKeysRequest.round:type_name -> tuvalo.v1.OpenerRound
+	7,  // 6: tuvalo.v1.ComputePairingValuesRequest.round:type_name -> tuvalo.v1.OpenerRound
+	7,  // 7: tuvalo.v1.SetRoundKeyRequest.round:type_name -> tuvalo.v1.OpenerRound
+	20, // 8: tuvalo.v1.SupplyReleasesRequest.releases:type_name -> tuvalo.v1.Release
+	0,  // 9: tuvalo.v1.OpeningService.WatchOpening:input_type -> tuvalo.v1.WatchOpeningRequest
+	2,  // 10: tuvalo.v1.OpeningService.GetSealedBids:input_type -> tuvalo.v1.GetSealedBidsRequest
+	5,  // 11: tuvalo.v1.OpeningService.GetPairingValues:input_type -> tuvalo.v1.GetPairingValuesRequest
+	14, // 12: tuvalo.v1.OpeningService.SupplyReleases:input_type -> tuvalo.v1.SupplyReleasesRequest
+	8,  // 13: tuvalo.v1.OpenerService.DeriveBidKeys:input_type -> tuvalo.v1.DeriveBidKeysRequest
+	10, // 14: tuvalo.v1.OpenerService.ComputePairingValues:input_type -> tuvalo.v1.ComputePairingValuesRequest
+	12, // 15: tuvalo.v1.OpenerService.SetRoundKey:input_type -> tuvalo.v1.SetRoundKeyRequest
+	1,  // 16: tuvalo.v1.OpeningService.WatchOpening:output_type -> tuvalo.v1.WatchOpeningResponse
+	3,  // 17: tuvalo.v1.OpeningService.GetSealedBids:output_type -> tuvalo.v1.GetSealedBidsResponse
+	6,  // 18: tuvalo.v1.OpeningService.GetPairingValues:output_type -> tuvalo.v1.GetPairingValuesResponse
+	15, // 19: tuvalo.v1.OpeningService.SupplyReleases:output_type -> tuvalo.v1.SupplyReleasesResponse
+	9,  // 20: tuvalo.v1.OpenerService.DeriveBidKeys:output_type -> tuvalo.v1.DeriveBidKeysResponse
+	11, // 21: tuvalo.v1.OpenerService.ComputePairingValues:output_type -> tuvalo.v1.ComputePairingValuesResponse
+	13, // 22: tuvalo.v1.OpenerService.SetRoundKey:output_type -> tuvalo.v1.SetRoundKeyResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_opening_proto_init() }
@@ -1086,7 +1174,7 @@ func file_tuvalo_v1_opening_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_opening_proto_rawDesc), len(file_tuvalo_v1_opening_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -28,6 +28,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // DefaultTraderBidsPerSecond is the default of trader_bids_per_second.
@@ -179,8 +180,10 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 		outcomes[i].Position = position
 	}
 	groups, enrolments := map[flowKey][]*Outcome{}, enrolmentCache{}
+	arrivedAt := proof.NewReceiptTime(time.Now())
 	for i, data := range bids {
 		outcome := &outcomes[i]
+		outcome.ArrivedAt = arrivedAt
 		if outcome.request = call; a.parseBid(data, outcome) {
 			key := flowKey{client: client}
 			// Anyone can make up identities, so all that are not enrolled share one flow.

@@ -62,7 +62,11 @@ func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuv
 		forgotten := max(lookup.ExpiredThrough, closedMarks.GetHighest())
 		response := &tuvalov1.LookupBidResponse{ClosedRound: uint64(lookup.ClosedThrough), ExpiredRound: uint64(forgotten)}
 		if record := lookup.Record; lookup.Found {
-			response.Receipt = s.signer.signReceipt(proof.Receipt{Round: record.Round, Epoch: record.Epoch, Trader: trader, BidID: id, BidHash: record.Hash}, rosterVersion)
+			receipt := proof.Receipt{Round: record.Round, Epoch: record.Epoch, Trader: trader, BidID: id, BidHash: record.Hash}
+			if request.Msg.GetIncludeReceivedAt() {
+				receipt.ReceivedAt = record.ReceivedAt
+			}
+			response.Receipt = s.signer.signReceipt(receipt, rosterVersion)
 		}
 		return response, nil
 	})

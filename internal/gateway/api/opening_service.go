@@ -11,6 +11,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
@@ -84,15 +85,19 @@ func (s *openingService) GetSealedBids(ctx context.Context, request *connect.Req
 		return nil, convertError(fmt.Errorf("wait until this credential's earlier responses have been read: %w", err))
 	}
 	bodies, err := s.opener.ReadSealedBids(ctx, round, request.Msg.GetFirstIndex(), int(count))
-	sealedBids := slices.Concat(bodies...)
+	sealedBids := slices.Concat(bidlog.ListSealedBids(bodies)...)
 	size := int64(len(sealedBids))
 	quota.Release(owner, maxSize-size)
 	getCaller(ctx).releaseResponse = func() { quota.Release(owner, size) }
 	if err != nil {
 		return nil, convertError(err)
 	}
-	sizes := convert.Map(bodies, func(body []byte) uint32 { return uint32(len(body)) })
-	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: sealedBids, Sizes: sizes}), nil
+	sizes := convert.Map(bodies, func(body bidlog.Body) uint32 { return uint32(len(body.Sealed)) })
+	times, err := s.signer.signTimes(bodies)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: sealedBids, Sizes: sizes, ReceiptTimes: times}), nil
 }
 
 func (s *openingService) GetPairingValues(ctx context.Context, request *connect.Request[tuvalov1.GetPairingValuesRequest],

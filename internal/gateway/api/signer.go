@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
@@ -44,6 +46,17 @@ func (s *signer) signReceipts(receipts []proof.Receipt, rosterVersion uint64, ac
 func (s *signer) signReceipt(receipt proof.Receipt, rosterVersion uint64) *tuvalov1.Receipt {
 	receipt.Sign(s.key, s.marketID, rosterVersion)
 	return convert.EncodeReceipt(receipt)
+}
+
+// signTimes returns nil if none of bodies has a time.
+func (s *signer) signTimes(bodies []bidlog.Body) (*tuvalov1.ReceiptTimes, error) {
+	if !slices.ContainsFunc(bodies, func(body bidlog.Body) bool { return body.ReceivedAt != 0 }) {
+		return nil, nil
+	}
+	rosterVersion, err := s.findRosterVersion()
+	times := proof.SignedTimes{ReceivedAt: convert.Map(bodies, func(body bidlog.Body) proof.ReceiptTime { return body.ReceivedAt })}
+	times.Sign(s.key, s.marketID, rosterVersion, convert.Map(bodies, func(body bidlog.Body) network.Hash { return body.Hash }))
+	return convert.EncodeSignedTimes(times), err
 }
 
 func (s *signer) signRoot(root *proof.BidRoot) error {

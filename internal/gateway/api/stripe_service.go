@@ -8,6 +8,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -91,6 +92,7 @@ func encodeOpenedBids(bids []opening.Bid) []*tuvalov1.OpenedBid {
 		opened := &bids[i]
 		messages[i] = &tuvalov1.OpenedBid{
 			Index: opened.Index, Trader: opened.Trader[:], BidId: opened.ID[:], BidHash: opened.Hash[:], Invalid: opened.Invalid, Payload: opened.Payload,
+			ReceivedAt: convert.EncodeReceiptTime(opened.ReceivedAt),
 		}
 	}
 	return messages

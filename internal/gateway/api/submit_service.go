@@ -161,9 +161,11 @@ func (s *submitService) submitBids(
 	receipts := make([]proof.Receipt, 0, len(outcomes))
 	for i := range outcomes {
 		if sealed := outcomes[i].Sealed; outcomes[i].Verdict.IsStored() {
-			receipts = append(receipts, proof.Receipt{
-				Round: sealed.Round, Epoch: sealed.Epoch, Trader: sealed.Trader, BidID: sealed.ID, BidHash: outcomes[i].Hash,
-			})
+			receipt := proof.Receipt{Round: sealed.Round, Epoch: sealed.Epoch, Trader: sealed.Trader, BidID: sealed.ID, BidHash: outcomes[i].Hash}
+			if request.GetIncludeReceivedAt() {
+				receipt.ReceivedAt = outcomes[i].ReceivedAt
+			}
+			receipts = append(receipts, receipt)
 		}
 	}
 	s.signer.signReceipts(receipts, rosterVersion, request.GetAcceptReceiptPaths())

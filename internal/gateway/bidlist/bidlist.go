@@ -183,12 +183,14 @@ func (r *pageReader) readRound(round network.Round) error {
 		return err
 	}
 	for _, body := range bodies {
-		sealed, err := bid.Parse(body)
+		sealed, err := bid.Parse(body.Sealed)
 		if err != nil {
 			return fmt.Errorf("read a bid of round %d: %w", round, err)
 		}
-		if r.cost += len(body); sealed.Trader == r.trader {
-			r.page.Receipts = append(r.page.Receipts, proof.NewReceipt(sealed))
+		if r.cost += len(body.Sealed); sealed.Trader == r.trader {
+			receipt := proof.NewReceipt(sealed)
+			receipt.ReceivedAt = body.ReceivedAt
+			r.page.Receipts = append(r.page.Receipts, receipt)
 		}
 	}
 	return nil

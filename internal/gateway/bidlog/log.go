@@ -13,6 +13,7 @@ import (
 type Group interface {
 	Propose(ctx context.Context, command []byte) ([]byte, error)
 	WaitReadIndex(ctx context.Context) error
+	GetActiveFormat() uint32
 	// View passes a snapshot that is no older than any earlier snapshot or GetProgress, or fails.
 	View(func(state pebble.Reader) error) error
 }

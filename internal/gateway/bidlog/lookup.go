@@ -150,6 +150,7 @@ func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatu
 	statuses := make([]AdmissionStatus, len(submissions))
 	for i, submission := range submissions {
 		statuses[i] = l.machine.getAdmissionStatus(&progress, submission.Sealed, submission.Hash, findings.Records[i])
+		submission.ReceivedAt = findings.Records[i].ReceivedAt
 		if submission.absence = (absence{}); findings.Unreadable[i] != nil || mayBeLost(findings, names[i], findings.Records[i]) {
 			statuses[i] = AdmissionStatus{Verdict: VerdictUnreadable}
 		} else if findings.Records[i].Round == 0 {

@@ -138,7 +138,7 @@ func (m *model) checkReplica(replica *bidlogtest.Replica, mayBeIncomplete bool) 
 		if actualBodies, err := replica.ReadBodies(round, indexes); round <= expired {
 			require.ErrorIs(t, err, bidlog.ErrExpired)
 		} else {
-			check(fmt.Sprint("bids of round ", round), bodies, actualBodies, err)
+			check(fmt.Sprint("bids of round ", round), bodies, bidlog.ListSealedBids(actualBodies), err)
 			err = replica.ScanHeaders(round, 0, func(header *bidlog.Header) bool {
 				actualPoints = append(actualPoints, header.Point)
 				return true

@@ -2,6 +2,7 @@ package bidlog
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // readHistory calls readState with a snapshot, and then readStore with a store that is no older. The snapshot is released
@@ -99,21 +101,39 @@ func (l *Log) ReadHeaders(round network.Round, indexes []uint64, visit func(*Hea
 // bodyBufferSize bounds the allocations that the results of ReadBodies share.
 const bodyBufferSize = 256 << 10
 
-// ReadBodies returns the sealed bids of round at indexes, which must ascend.
-func (l *Log) ReadBodies(round network.Round, indexes []uint64) ([][]byte, error) {
-	bodies := make([][]byte, 0, len(indexes))
+// Body is a stored bid with its ciphertext.
+type Body struct {
+	Sealed     []byte
+	Hash       network.Hash
+	ReceivedAt proof.ReceiptTime
+}
+
+// ListSealedBids returns the field Sealed of each of bodies.
+func ListSealedBids(bodies []Body) [][]byte {
+	sealedBids := make([][]byte, 0, len(bodies))
+	for _, body := range bodies {
+		sealedBids = append(sealedBids, body.Sealed)
+	}
+	return sealedBids
+}
+
+// ReadBodies returns the bids of round at indexes, which must ascend.
+func (l *Log) ReadBodies(round network.Round, indexes []uint64) ([]Body, error) {
+	bodies := make([]Body, 0, len(indexes))
 	var buffer []byte
-	addBody := func(body []byte) {
+	addBody := func(body []byte, hash network.Hash, receivedAt proof.ReceiptTime) {
 		if len(buffer) < len(body) {
 			buffer = make([]byte, min(len(body)+(len(indexes)-len(bodies)-1)*minSealedSize, bodyBufferSize))
 		}
 		size := copy(buffer, body)
-		bodies, buffer = append(bodies, buffer[:size:size]), buffer[size:]
+		bodies, buffer = append(bodies, Body{buffer[:size:size], hash, receivedAt}), buffer[size:]
 	}
 	err := l.readRound(round, func(legacy migrate.Round) error {
-		return legacy.ReadBodies(indexes, addBody)
+		return legacy.ReadBodies(indexes, func(sealed []byte) { addBody(sealed, sha256.Sum256(sealed), 0) })
 	}, func(ctx context.Context, store *segment.Store) error {
-		return store.ReadBids(ctx, round, indexes, func(stored *segment.Bid) { addBody(stored.Bytes()) })
+		return store.ReadBids(ctx, round, indexes, func(stored *segment.Bid) {
+			addBody(stored.Bytes(), stored.Hash, proof.NewReceiptTime(stored.ReceivedAt))
+		})
 	})
 	return bodies, err
 }

@@ -19,7 +19,7 @@ import (
 // The left half keeps a bid that arrives early from shutting out its predecessor. See journal/session-order.md.
 
 const (
-	// commandAppendOrdered is a count (4) of positionItem, those items, and the body of a commandAppend.
+	// commandAppendOrdered is a count (4) of positionItem, those items, the same for timeItem, and the body of a commandAppend.
 	commandAppendOrdered byte = 80
 	prefixSession        byte = 'u'
 )
@@ -74,25 +74,35 @@ func encodeAppendHeader(submissions []*Submission) []byte {
 			items = append(items, positionItem{uint32(i), submission.Position})
 		}
 	}
-	if len(items) == 0 {
+	times := listTimeItems(submissions)
+	if len(items) == 0 && len(times) == 0 {
 		return []byte{commandAppend}
 	}
-	header := binary.BigEndian.AppendUint32([]byte{commandAppendOrdered}, uint32(len(items)))
-	header, _ = binary.Append(header, binary.BigEndian, items) // The type has a fixed size.
+	return appendCountedItems(appendCountedItems([]byte{commandAppendOrdered}, items), times)
+}
+
+func appendCountedItems[T any](header []byte, items []T) []byte {
+	header, _ = binary.Append(binary.BigEndian.AppendUint32(header, uint32(len(items))), binary.BigEndian, items) // The type has a fixed size.
 	return header
 }
 
-func (m *Machine) applyOrderedAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
+// cutCountedItems returns no rest if body is malformed.
+func cutCountedItems[T any](body []byte) (items []T, rest []byte) {
 	counts, body := cutItems[uint32](body, 1)
 	if len(counts) == 0 {
 		return nil, nil
 	}
-	items, body := cutItems[positionItem](body, counts[0])
+	return cutItems[T](body, counts[0])
+}
+
+func (m *Machine) applyOrderedAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
+	items, body := cutCountedItems[positionItem](body)
+	times, body := cutCountedItems[timeItem](body)
 	order := sessionOrder{positions: make(map[int]Position, len(items)), lastNumbers: map[SessionKey]*lastNumber{}}
 	for _, item := range items {
 		order.positions[int(item.BidIndex)] = item.Position
 	}
-	return m.appendBids(batch, body, &order)
+	return m.appendBids(batch, body, &order, times)
 }
 
 // sessionOrder checks the positions of one command, and writes one key for each session, however many bids it has added.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // verdictCheckAgain means that the bid's ID may have been stored since it was found absent. Submit never returns it.
@@ -30,7 +30,11 @@ type Submission struct {
 	Hash     network.Hash
 	Point    bid.Point
 	Position Position
-	absence  absence
+	// ArrivedAt is this gateway's clock at the arrival of the bid.
+	ArrivedAt proof.ReceiptTime
+	// ReceivedAt is a result: with a verdict that IsStored, the time that the log has for the bid, or 0.
+	ReceivedAt proof.ReceiptTime
+	absence    absence
 }
 
 // GetSetKey returns the key of the bid set that the bid is for.
@@ -93,6 +97,12 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 	if len(proposed) == 0 {
 		return nil
 	}
+	hasTimes := l.group.GetActiveFormat() >= ReceiptTimeFormat
+	for _, submission := range proposed {
+		if submission.ReceivedAt = 0; hasTimes {
+			submission.ReceivedAt = submission.ArrivedAt
+		}
+	}
 	command, forget := l.machine.ownAppends.encodeCommand(proposed)
 	defer forget()
 	// The wait for a leader can outlast a recovery.
@@ -115,18 +125,21 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 		return fmt.Errorf("got %d verdicts, expected %d", len(result), len(proposed))
 	}
 	for i, verdict := range result {
-		if verdicts[indexes[i]] = Verdict(verdict); Verdict(verdict) == verdictCheckAgain {
+		switch verdicts[indexes[i]] = Verdict(verdict); Verdict(verdict) {
+		case verdictCheckAgain:
 			proposed[i].absence = absence{}
+		case verdictStoredWithoutTime:
+			verdicts[indexes[i]], proposed[i].ReceivedAt = VerdictStored, 0
 		}
 	}
 	return nil
 }
 
 func (m *Machine) applyAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
-	return m.appendBids(batch, body, &sessionOrder{})
+	return m.appendBids(batch, body, &sessionOrder{}, nil)
 }
 
-func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrder) ([]byte, error) {
+func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrder, times []timeItem) ([]byte, error) {
 	absentSequence, items := m.ownAppends.decodeCommand(body)
 	if len(items) == 0 || m.progress.Format == LegacyFormat {
 		return nil, nil
@@ -153,7 +166,11 @@ func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrd
 		}
 		verdict, open, err := m.admitBid(batch, item.sealed, status)
 		if order.recordVerdict(i, last, verdict); err == nil && open != nil {
-			stored.sequence, err = m.writeBid(batch, item, keys[i], open)
+			receivedAt := findReceiptTime(times, i)
+			if open.isLegacy && receivedAt != 0 {
+				verdict = verdictStoredWithoutTime
+			}
+			stored.sequence, err = m.writeBid(batch, item, receivedAt, keys[i], open)
 			stored.value, mayBeStored[fingerprints[i]] = statekv.AppendUint64(stored.value, fingerprints[i]), true
 		}
 		if err != nil {
@@ -168,9 +185,9 @@ func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrd
 		m.saveOpenRounds(batch), order.saveNumbers(batch), m.window.saveGroup(batch, stored), m.window.trim(batch, m.progress.ClosedThrough))
 }
 
-func (m *Machine) writeBid(batch *pebble.Batch, item appendItem, key idindex.Key, open *openRound) (sequence uint64, err error) {
+func (m *Machine) writeBid(batch *pebble.Batch, item appendItem, receivedAt proof.ReceiptTime, key idindex.Key, open *openRound) (sequence uint64, err error) {
 	if !open.isLegacy {
-		return m.store.AppendBid(item.sealed, item.coordinate, time.Time{}, key)
+		return m.store.AppendBid(item.sealed, item.coordinate, receivedAt.GetTime(), key)
 	}
 	point := joinPoint(&item.sealed.Point, item.coordinate)
 	err = migrate.WriteBid(batch, migrate.Bid{Sealed: item.sealed, Hash: item.sealed.ComputeHash(), Point: point[:]}, open.bidCount-1)

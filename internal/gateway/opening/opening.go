@@ -166,7 +166,7 @@ func (s *Service) WaitSealedBids(ctx context.Context, round network.Round, first
 }
 
 // ReadSealedBids is WaitSealedBids, and returns the bids.
-func (s *Service) ReadSealedBids(ctx context.Context, round network.Round, firstIndex uint64, count int) ([][]byte, error) {
+func (s *Service) ReadSealedBids(ctx context.Context, round network.Round, firstIndex uint64, count int) ([]bidlog.Body, error) {
 	indexes := make([]uint64, count)
 	for offset := range indexes {
 		indexes[offset] = firstIndex + uint64(offset)
@@ -177,7 +177,7 @@ func (s *Service) ReadSealedBids(ctx context.Context, round network.Round, first
 	return s.readBodies(ctx, round, indexes)
 }
 
-func (s *Service) readBodies(ctx context.Context, round network.Round, indexes []uint64) (bodies [][]byte, err error) {
+func (s *Service) readBodies(ctx context.Context, round network.Round, indexes []uint64) (bodies []bidlog.Body, err error) {
 	err = s.readLog(ctx, round, func() (err error) {
 		bodies, err = s.Log.ReadBodies(round, indexes)
 		return err

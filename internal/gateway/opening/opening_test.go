@@ -263,7 +263,7 @@ func TestAWatchReportsEachStepAsItHappens(t *testing.T) {
 			require.Equal(t, Status{BidCount: 3, ByteCount: 3 * uint64(len(submissions[0].Sealed.Bytes()))}, status)
 			bodies, err := f.service.ReadSealedBids(t.Context(), testRound, 1, 2)
 			require.NoError(t, err)
-			require.Equal(t, [][]byte{submissions[1].Sealed.Bytes(), submissions[2].Sealed.Bytes()}, bodies)
+			require.Equal(t, [][]byte{submissions[1].Sealed.Bytes(), submissions[2].Sealed.Bytes()}, bidlog.ListSealedBids(bodies))
 			f.CloseRounds(testRound, 0)
 		},
 		func(status Status) {

@@ -8,15 +8,17 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // Bid is an opened bid.
 type Bid struct {
 	// Index is the bid's position in its round's log order.
-	Index  uint64
-	Trader network.Identity
-	ID     bid.ID
-	Hash   network.Hash
+	Index      uint64
+	Trader     network.Identity
+	ID         bid.ID
+	Hash       network.Hash
+	ReceivedAt proof.ReceiptTime
 	bid.Result
 }
 
@@ -60,11 +62,11 @@ func (s *Service) openChunk(ctx context.Context, keyed *keyStream, endIndex uint
 	var failed []*Bid
 	var failedSealed []*bid.Sealed
 	for i, index := range indexes {
-		sealed, err := bid.Parse(bodies[i])
+		sealed, err := bid.Parse(bodies[i].Sealed)
 		if err != nil {
 			return nil, fmt.Errorf("round %d: stored bid %d: %w", round, index, err)
 		}
-		opened[i] = Bid{Index: index, Trader: sealed.Trader, ID: sealed.ID, Hash: sealed.ComputeHash()}
+		opened[i] = Bid{Index: index, Trader: sealed.Trader, ID: sealed.ID, Hash: bodies[i].Hash, ReceivedAt: bodies[i].ReceivedAt}
 		if opened[i].Payload, err = sealed.Decrypt(bid.Key(keys[i*keypool.KeySize:])); err != nil {
 			failed, failedSealed = append(failed, &opened[i]), append(failedSealed, sealed)
 		}

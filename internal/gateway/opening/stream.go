@@ -58,7 +58,9 @@ func (s *Service) StreamKeys(ctx context.Context, stripe Stripe, deliver func(Ke
 				_, message.Keys, err = keyed.readChunk(ctx, sealed.nextIndex)
 			case sealed.nextIndex < status.BidCount:
 				if message.Indexes, err = sealed.readChunk(ctx, status.BidCount, func(*bidlog.Header) {}); err == nil {
-					message.SealedBids, err = s.readBodies(ctx, stripe.Round, message.Indexes)
+					var bodies []bidlog.Body
+					bodies, err = s.readBodies(ctx, stripe.Round, message.Indexes)
+					message.SealedBids = bidlog.ListSealedBids(bodies)
 				}
 			case isSummarized:
 				return nil

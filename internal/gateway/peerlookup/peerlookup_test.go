@@ -19,7 +19,9 @@ func TestGatewayWithoutHistoryGivesTheSameVerdicts(t *testing.T) {
 		cluster := bidlogtest.NewCluster(t)
 		trader := cluster.EnrollTrader("trader", 0)
 		stored, later := cluster.Seal(cluster.NewSealer(5).Encapsulate(trader), bid.ID{1}, nil), cluster.NewSealer(60).Encapsulate(trader)
+		stored.ArrivedAt = 1000
 		cluster.Submit(stored)
+		stored.ArrivedAt = 2000
 		cluster.CloseRounds(50, 50)
 		wiped, alsoWiped := cluster.AddReplica(), cluster.AddReplica()
 		wiped.InstallSnapshot(cluster.Leader)
@@ -28,7 +30,8 @@ func TestGatewayWithoutHistoryGivesTheSameVerdicts(t *testing.T) {
 		peers := []network.Identity{{0}, {1}}
 		logs := []*bidlog.Log{nil, alsoWiped.Log, cluster.Leader.Log}
 		client := &Client{
-			ListPeers: func() []network.Identity { return peers },
+			ListPeers:    func() []network.Identity { return peers },
+			GetWireLevel: func(network.Identity) int { return timesWireLevel },
 			Call: func(ctx context.Context, peer network.Identity, request []byte) ([]byte, error) {
 				if logs[peer[0]] == nil { // This peer is paused.
 					<-ctx.Done()
@@ -45,6 +48,7 @@ func TestGatewayWithoutHistoryGivesTheSameVerdicts(t *testing.T) {
 		verdicts, err := wiped.Submit(t.Context(), []*bidlog.Submission{stored, cluster.Seal(later, bid.ID{1}, nil), cluster.Seal(later, bid.ID{2}, nil)})
 		require.NoError(t, err)
 		require.Equal(t, []bidlog.Verdict{bidlog.VerdictDuplicate, bidlog.VerdictIDConflict, bidlog.VerdictStored}, verdicts)
+		require.EqualValues(t, 1000, stored.ReceivedAt)
 	})
 }
 
@@ -67,7 +71,8 @@ func TestPeerSelectsTheBidOfTheSubmittedRoundAmongTwoWithOneID(t *testing.T) {
 		incomplete := cluster.AddReplica()
 		incomplete.InstallSnapshot(cluster.Leader)
 		client := &Client{
-			ListPeers: func() []network.Identity { return []network.Identity{{0}} },
+			ListPeers:    func() []network.Identity { return []network.Identity{{0}} },
+			GetWireLevel: func(network.Identity) int { return timesWireLevel },
 			Call: func(ctx context.Context, _ network.Identity, request []byte) ([]byte, error) {
 				return Answer(ctx, cluster.Leader.Log, request)
 			},
@@ -88,16 +93,16 @@ func newTimeoutContext(t *testing.T) context.Context {
 func FuzzMessages(f *testing.F) {
 	cluster := bidlogtest.NewCluster(f)
 	f.Add(make([]byte, 8+2*nameSize))
-	f.Add(encodeRequest(make([]segment.BidName, 2), 0))
+	f.Add(encodeRequest(make([]segment.BidName, 2), 0, timesVersion))
 	f.Add(make([]byte, 16+recordSize))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if findings, err := parseResponse(message, 1); err == nil {
+		if findings, err := parseResponse(message, 1, plainVersion); err == nil {
 			require.Len(t, findings.Records, 1)
 		}
 		if response, err := Answer(t.Context(), cluster.Leader.Log, message); err == nil {
 			names, _, err := parseRequest(message)
 			require.NoError(t, err)
-			_, err = parseResponse(response, len(names))
+			_, err = parseResponse(response, len(names), message[headerSize-1])
 			require.NoError(t, err)
 		}
 	})

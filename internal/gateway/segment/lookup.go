@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // BidName identifies a bid among the retained ones.
@@ -24,9 +25,10 @@ type BidName struct {
 
 // Record describes the bid that has a name. Round is 0 if there is none.
 type Record struct {
-	Round network.Round
-	Epoch network.Epoch
-	Hash  network.Hash
+	Round      network.Round
+	Epoch      network.Epoch
+	Hash       network.Hash
+	ReceivedAt proof.ReceiptTime
 }
 
 // Findings is the result of FindBids. A bid without a record is unreadable, was not appended up to Sequence, or has expired.
@@ -129,7 +131,7 @@ func (x *Index) readRecord(ctx context.Context, name BidName, location idindex.L
 		return reader.scan(location.Offset, end, func(_ uint64, payload []byte) bool {
 			var stored Bid
 			if stored.ParsePayload(payload) == nil && name.Trader == stored.Trader && name.ID == stored.ID {
-				record = Record{stored.Round, stored.Epoch, stored.ComputeHash()}
+				record = Record{stored.Round, stored.Epoch, stored.ComputeHash(), proof.NewReceiptTime(stored.ReceivedAt)}
 			}
 			return false
 		})

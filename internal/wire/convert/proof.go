@@ -1,6 +1,8 @@
 package convert
 
 import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -60,6 +62,7 @@ func EncodeReceipt(receipt proof.Receipt) *tuvalov1.Receipt {
 	return &tuvalov1.Receipt{
 		Round: uint64(receipt.Round), Epoch: uint64(receipt.Epoch), Trader: receipt.Trader[:], BidId: receipt.BidID[:], BidHash: receipt.BidHash[:],
 		Gateway: receipt.Gateway[:], RosterVersion: receipt.RosterVersion, Signature: receipt.Signature[:], Path: []byte(receipt.Path),
+		ReceivedAt: EncodeReceiptTime(receipt.ReceivedAt),
 	}
 }
 
@@ -71,7 +74,32 @@ func (r *Reader) ReadReceipt(message *tuvalov1.Receipt) proof.Receipt {
 		Trader:           ReadFixed[network.Identity](r, "receipt trader", message.GetTrader()),
 		BidID:            ReadFixed[bid.ID](r, "receipt bid_id", message.GetBidId()),
 		BidHash:          ReadFixed[network.Hash](r, "receipt bid_hash", message.GetBidHash()),
+		ReceivedAt:       proof.NewReceiptTime(message.GetReceivedAt().AsTime()),
 		Path:             proof.ReceiptPath(message.GetPath()),
+		GatewaySignature: r.readGatewaySignature(message),
+	}
+}
+
+// EncodeReceiptTime returns nil for 0.
+func EncodeReceiptTime(receivedAt proof.ReceiptTime) *timestamppb.Timestamp {
+	if receivedAt == 0 {
+		return nil
+	}
+	return timestamppb.New(receivedAt.GetTime())
+}
+
+// EncodeSignedTimes converts the times of consecutive bids.
+func EncodeSignedTimes(times proof.SignedTimes) *tuvalov1.ReceiptTimes {
+	return &tuvalov1.ReceiptTimes{
+		ReceivedAt: Map(times.ReceivedAt, func(receivedAt proof.ReceiptTime) int64 { return int64(receivedAt) }),
+		Gateway:    times.Gateway[:], RosterVersion: times.RosterVersion, Signature: times.Signature[:],
+	}
+}
+
+// ReadSignedTimes decodes the times of consecutive bids.
+func (r *Reader) ReadSignedTimes(message *tuvalov1.ReceiptTimes) proof.SignedTimes {
+	return proof.SignedTimes{
+		ReceivedAt:       Map(message.GetReceivedAt(), func(microseconds int64) proof.ReceiptTime { return proof.ReceiptTime(microseconds) }),
 		GatewaySignature: r.readGatewaySignature(message),
 	}
 }

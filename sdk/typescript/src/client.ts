@@ -259,7 +259,7 @@ export class Client {
       // The digest needs the market's ID, which #run has resolved.
       const signature = await trader.sign(chain.startMarketDigest("tuvalo/bid-lookup/v1").addFixed(identity).addFixed(bidId, BID_ID_SIZE).sum());
       return this.#nodes.call(scope, { roles: ["gateways"] }, async (gateway, signal) => {
-        const answer = await gateway.bids.lookupBid({ trader: identity, bidId, signature }, { signal });
+        const answer = await gateway.bids.lookupBid({ trader: identity, bidId, signature, includeReceivedAt: true }, { signal });
         const receipt = answer.receipt && decodeReceipt(answer.receipt);
         if (receipt) {
           if (receipt.trader !== trader.identity || receipt.bidId !== encodeHex(bidId)) throw new VerificationError("receipt is for another trader or bid ID");

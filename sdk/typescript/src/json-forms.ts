@@ -4,8 +4,9 @@
 //   Go and the CLI  snake_case  hexadecimal  numbers
 //   TypeScript      camelCase   hexadecimal  numbers
 //   HTTP API        camelCase   base64       strings, and absent if 0
-import { create, type DescField, type DescMessage, type MessageInitShape, type MessageShape, ScalarType } from "@bufbuild/protobuf";
+import { create, type DescField, type DescMessage, fromJson, type MessageInitShape, type MessageShape, ScalarType } from "@bufbuild/protobuf";
 import { base64Decode } from "@bufbuild/protobuf/wire";
+import { TimestampSchema } from "@bufbuild/protobuf/wkt";
 import { hexToBytes } from "@noble/hashes/utils.js";
 
 export type Fields = Record<string, unknown>;
@@ -44,6 +45,7 @@ export function readBytes(name: string, value: unknown): Uint8Array {
 }
 
 function readElement(field: DescField, value: unknown): unknown {
+  if (field.message?.typeName === TimestampSchema.typeName && typeof value === "string") return fromJson(TimestampSchema, value);
   if (field.message) return readMessage(field.message, value);
   if (field.scalar === ScalarType.BYTES) return readBytes(field.localName, value);
   if (field.scalar === ScalarType.STRING || field.scalar === ScalarType.BOOL) {

@@ -1,4 +1,5 @@
 // Verification of what nodes state about a round: releases, receipts and inclusion proofs. Bytes become hexadecimal here.
+import type { Timestamp } from "@bufbuild/protobuf/wkt";
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
@@ -34,7 +35,12 @@ export interface Receipt extends GatewaySignature {
   trader: string;
   bidId: string;
   bidHash: string;
-  /** Set if the gateway signed several receipts together: the sibling hashes up to the signed root. */
+  /**
+   * When the stored copy arrived, by the clock of the gateway that admitted it, in RFC 3339 with microseconds.
+   * The first hash of `path` covers it. A bid that was stored before data format 5 has none.
+   */
+  receivedAt?: string;
+  /** Set if the gateway signed a time or several receipts together: the sibling hashes up to the signed root. */
   path?: string;
 }
 
@@ -110,6 +116,21 @@ async function verifyGatewaySignature(chain: Chain, subject: string, statement: 
   }
 }
 
+/** Keeps any digits beyond microseconds, which the verification then refuses. */
+function formatReceiptTime({ seconds, nanos }: Timestamp): string {
+  const fraction = String(nanos).padStart(9, "0").replace(/000$/, "");
+  return `${new Date(Number(seconds) * 1000).toJSON()?.slice(0, -5)}.${fraction}Z`;
+}
+
+/** Returns the hash that starts the path of a receipt with `receivedAt`, or undefined if that is malformed. */
+function computeTimeHash(chain: Chain, bidHash: string, receivedAt: string): string | undefined {
+  const [, wholeSeconds, fraction] = /^(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)\.(\d{6})Z$/.exec(receivedAt) ?? [];
+  const microseconds = Date.parse(`${wholeSeconds}Z`) * 1000 + Number(fraction);
+  if (!Number.isSafeInteger(microseconds) || microseconds <= 0) return undefined;
+  const statement = chain.startMarketDigest("tuvalo/receipt-times/v1").addUint64(1);
+  return encodeHex(statement.addFixed(decodeHex("bidHash", bidHash, HASH_SIZE)).addUint64(microseconds).sum());
+}
+
 /** The result is unverified. */
 export function decodeReceipt(message: wire.Receipt): Receipt {
   return {
@@ -118,6 +139,7 @@ export function decodeReceipt(message: wire.Receipt): Receipt {
     trader: encodeHex(message.trader),
     bidId: encodeHex(message.bidId),
     bidHash: encodeHex(message.bidHash),
+    ...(message.receivedAt && { receivedAt: formatReceiptTime(message.receivedAt) }),
     ...decodeGatewaySignature(message),
     ...(message.path.length > 0 && { path: encodeHex(message.path) }),
   };
@@ -137,6 +159,9 @@ export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<voi
   }
   const [subject, path] = [`receipt for bid ${receipt.bidId}`, receipt.path?.trim().toLowerCase() ?? ""];
   if (!/^([0-9a-f]{64}){0,6}$/.test(path)) throw new VerificationError(`${subject}: path is not up to 6 hashes in hexadecimal`);
+  if (receipt.receivedAt !== undefined && path.slice(0, 64) !== computeTimeHash(chain, receipt.bidHash, receipt.receivedAt)) {
+    throw new VerificationError(`${subject}: receivedAt is ${receipt.receivedAt}, but the gateway has not signed that time`);
+  }
   if (path === "") return verifyGatewaySignature(chain, subject, statement, receipt);
   let node = statement.sum();
   for (const [sibling] of path.matchAll(/.{64}/g)) node = sha256(hexToBytes(`01${[encodeHex(node), sibling].toSorted().join("")}`));

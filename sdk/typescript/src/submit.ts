@@ -220,7 +220,7 @@ export class Submitter {
       addCopies(sent, 1, false);
     });
     try {
-      const response = await bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal: request.signal });
+      const response = await bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes), includeReceivedAt: true }, { signal: request.signal });
       if (!upload.isStarted) throw new VerificationError("verdicts for bids that were not sent");
       // A proxy's empty body is a valid message too.
       if (response.verdicts.length !== sent.length) throw new VerificationError(`${response.verdicts.length} verdicts for ${sent.length} bids`);

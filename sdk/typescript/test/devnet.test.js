@@ -29,6 +29,18 @@ describe("with every node up", { concurrency: true, timeout: 180_000 }, () => {
     await checkTrader(devnet, await runTrader({ ...devnet, epochRounds: EPOCH_ROUNDS }));
   });
 
+  test("a receipt has a signed time, which a duplicate and a lookup repeat", async () => {
+    const bid = await client.seal(trader, await findBidRound(), "1", options);
+    const startedAtMs = Date.now();
+    const receipt = await client.submit(bid, options);
+    assert.ok(startedAtMs <= Date.parse(receipt.receivedAt) && Date.parse(receipt.receivedAt) <= Date.now(), receipt.receivedAt);
+    assert.equal((await client.submit(bid, options)).receivedAt, receipt.receivedAt);
+    assert.equal((await client.lookupBid(trader, bid.id, options)).receipt.receivedAt, receipt.receivedAt);
+    assert.deepEqual(sdk.parseReceipt(JSON.stringify(receipt)), receipt);
+    await client.verifyReceipt({ ...receipt, receivedAt: undefined });
+    await assert.rejects(client.verifyReceipt({ ...receipt, receivedAt: "2020-01-01T00:00:00.000001Z" }), /has not signed that time/);
+  });
+
   test("a backlog of releases leaves the event loop running", async () => {
     const { round: first } = await client.getRelease("latest", options);
     await client.getRelease(first + 5, options);

@@ -32,6 +32,8 @@ type Cluster struct {
 	*networktest.Network
 	// Leader has applied every command.
 	Leader *Replica
+	// ActiveFormat is the result of GetActiveFormat at every replica.
+	ActiveFormat uint32
 	// CommitLatency delays each proposal, for tests with a virtual clock.
 	CommitLatency time.Duration
 	// Transmit, if set, blocks each proposal and each read barrier like a link that carries its bytes.
@@ -73,7 +75,7 @@ func (c *Cluster) Activate() {
 
 // NewLegacyCluster returns a cluster with an empty log in bidlog.LegacyFormat.
 func NewLegacyCluster(t testing.TB) *Cluster {
-	cluster := &Cluster{Network: networktest.New(t, networktest.Options{}), t: t}
+	cluster := &Cluster{Network: networktest.New(t, networktest.Options{}), ActiveFormat: bidlog.ReceiptTimeFormat, t: t}
 	cluster.Leader = cluster.AddReplica()
 	return cluster
 }
@@ -154,6 +156,9 @@ func (r *Replica) Propose(_ context.Context, command []byte) ([]byte, error) {
 	}
 	return result, err
 }
+
+// GetActiveFormat returns the cluster's ActiveFormat.
+func (r *Replica) GetActiveFormat() uint32 { return r.cluster.ActiveFormat }
 
 // WaitReadIndex applies every committed command.
 func (r *Replica) WaitReadIndex(context.Context) error {
