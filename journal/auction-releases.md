@@ -1,7 +1,7 @@
 # Releasing the keys of auctions
 
 An auction's key is a threshold signature like a round's, so the question was only how to run the release machine, its driver, the relay,
-the round log and the proof archive twice without copying them. [auctions-design](auctions-design.md) has the rules.
+the round log and the proof archive twice without copying them. [The design page](../docs/design/auctions.md) has the rules.
 
 ## One type holds the differences
 
