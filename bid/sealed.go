@@ -222,16 +222,21 @@ func (s *Sealed) VerifySignature(marketID network.Hash) error {
 
 // VerifySignatures returns the result of VerifySignature for each of bids, in about half of the time.
 func VerifySignatures(bids []*Sealed, marketID network.Hash) []error {
+	return VerifyMixedSignatures(bids, func(int) network.Hash { return marketID })
+}
+
+// VerifyMixedSignatures is VerifySignatures for bids of several markets or auctions. getMarketID takes an index of bids.
+func VerifyMixedSignatures(bids []*Sealed, getMarketID func(int) network.Hash) []error {
 	claims, errs := make([]eddsa.Claim, len(bids)), make([]error, len(bids))
 	for i, s := range bids {
 		offset := len(s.data) - signatureSize
 		claims[i] = eddsa.Claim{
-			PublicKey: s.Trader, Digest: computeSignedDigest(marketID, s.data[:offset]), Signature: network.Signature(s.data[offset:]),
+			PublicKey: s.Trader, Digest: computeSignedDigest(getMarketID(i), s.data[:offset]), Signature: network.Signature(s.data[offset:]),
 		}
 	}
 	for i, isValid := range eddsa.VerifyBatch(claims) {
 		if !isValid {
-			errs[i] = fmt.Errorf("bid %s has no valid signature of trader %s for market %s", bids[i].ID, bids[i].Trader, marketID)
+			errs[i] = fmt.Errorf("bid %s has no valid signature of trader %s for market %s", bids[i].ID, bids[i].Trader, getMarketID(i))
 		}
 	}
 	return errs

@@ -86,6 +86,14 @@ func (c *Chain) SelectMarket(market string) *Chain {
 // SelectMarketID is SelectMarket for a market ID.
 func (c *Chain) SelectMarketID(marketID Hash) *Chain { return c.SelectMarket(marketID.String()) }
 
+// SelectAuction returns a view in which receipts, roots, bid sets, anchors and denials must be those of the auction that has
+// identity. The auction must be one of the selected market, whose gateways sign them. The view is not for any other use.
+func (c *Chain) SelectAuction(identity Hash) *Chain {
+	view := *c
+	view.MarketID = identity
+	return &view
+}
+
 // Rewind returns the chain that holds only the genesis, with the same selection.
 // If later rosters have resolved a name, it keeps that meaning.
 func (c *Chain) Rewind() *Chain {

@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/api"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
@@ -45,6 +46,7 @@ type gateway struct {
 	retention    *replicaadmin.Setting
 	follower     *registrysync.Follower
 	auctions     *auctionlog.Log
+	catalog      *auctions.Catalog
 	releaser     *releasedriver.Releaser
 	locks        *releaseseries.Locks
 	lockReleaser *releasedriver.Releaser
@@ -98,10 +100,11 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
 		ListRevocations:  g.listRevocations,
 	})
+	g.catalog = auctions.NewCatalog(g.auctions.Copy, nodeRuntime.MarketID, g.auctions.WaitCurrent)
 	g.trees = bidtree.NewCache(g.log)
 	g.barrier = consistency.NewBarrier(g.follower, g.group, g.log, g.witness)
 	g.clock = cutoff.StartClock(nodeRuntime, g.follower, g.log)
-	g.anchors = anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group, g.witness)
+	g.anchors = anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group, g.witness, g.catalog)
 	g.registerRecovery()
 	g.connectPeerLookups()
 	g.startAdmission()
@@ -153,7 +156,7 @@ func (g *gateway) listRevocations() (witness.Revocations, error) {
 func (g *gateway) registerRecovery() {
 	rebuilder := &rebuild.Rebuilder{
 		Group: g.group, Log: g.log, Survivor: g.log.WithGroup(g.group), Store: g.store, History: g.history, Anchors: g.anchors,
-		Witness: g.witness, Follower: g.follower, Locks: g.locks, GetRegistryTime: g.clock.GetTime, Logger: g.runtime.Log,
+		Auctions: g.catalog, Witness: g.witness, Follower: g.follower, Locks: g.locks, GetRegistryTime: g.clock.GetTime, Logger: g.runtime.Log,
 	}
 	g.runtime.OnStatus(rebuilder.FillStatus)
 	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder, g.witness)
@@ -165,7 +168,7 @@ func (g *gateway) startAdmission() {
 		Retention: time.Duration(g.retention.Value), MeasureUsage: g.store.MeasureUsage, Follower: g.follower, Group: g.group, Log: g.log,
 	})
 	g.admitter = admission.New(admission.Config{
-		Chain: g.runtime.Chain, Log: g.log, Schedule: g.follower.GetConfirmedSchedule(),
+		Chain: g.runtime.Chain, Log: g.log, Schedule: g.follower.GetConfirmedSchedule(), Auctions: storableAuctions{g.catalog, g.group},
 		DefaultBidsPerSecond: cmp.Or(g.runtime.Config.Gateway.TraderBidsPerSecond, admission.DefaultTraderBidsPerSecond),
 		CPU:                  g.runtime.Env.CPU, CoreCount: g.runtime.Env.CPU.ReserveCores(),
 		GetSpace: space.GetSpace, GetTiming: timing.GetTiming, ReserveRounds: g.witness.ReserveRounds,
@@ -193,7 +196,7 @@ func (g *gateway) startOpening() {
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
 		Period: chain.Genesis.GetPeriod(), WorkerCount: meter.ReserveCores(), Logger: g.runtime.Log,
-		ReadCPUTime: meter.ReadProcessTime, WaitFinal: g.barrier.WaitClosed,
+		ReadCPUTime: meter.ReadProcessTime, WaitFinal: g.barrier.WaitClosed, Auctions: g.catalog, LockReleases: g.lockReleaser,
 	})
 	g.runtime.Go("opening", g.opener.Run)
 	g.runtime.OnStatus(g.fillOpeningStatus)
@@ -206,6 +209,7 @@ func (g *gateway) startRetention() {
 		Follower: g.follower, IsDiskFull: g.runtime.Data.IsBlocked, Logger: g.runtime.Log,
 	}
 	g.runtime.Go("retention", expirer.Run)
+	g.startAuctionRetention()
 	retention.StartRetirementMonitor(g.runtime, g.follower, g.log)
 }
 
@@ -213,6 +217,7 @@ func (g *gateway) registerAPI() {
 	api.Register(g.runtime, api.Config{
 		Follower: g.follower, Releaser: g.releaser, Group: g.group, Log: g.log, Trees: g.trees, Admitter: g.admitter, Opener: g.opener,
 		Anchors: g.anchors, Proofs: g.newProofSource(), Barrier: g.barrier, GetRegistryTime: g.clock.GetTime,
+		Auctions: g.catalog, AuctionLog: g.auctions,
 	})
 	api.RegisterAuctionProofs(g.runtime, g.locks, g.newLockProofSource())
 	if !g.runtime.Config.Gateway.ServeDrand {

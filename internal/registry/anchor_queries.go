@@ -14,7 +14,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry/anchorstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -52,30 +54,40 @@ func (q anchorQueries) readEntries(ctx context.Context, marketID network.Hash, n
 }
 
 // serveFetch gives a gateway the copies and the node's denials. It also starts the denial of the rounds that an inquiry
-// permits. The gateway gets those with its next call, after their sync.
+// permits, and of the auctions' sets that the node has not signed. The gateway gets those with its next call, after their sync.
 func (q anchorQueries) serveFetch(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
 	request := &peerpb.CountersignatureRequest{}
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err
 	}
 	marketID, isMarketKnown := q.follower.GetChain().FindGatewayMarket(from)
-	lastFinished := q.getFinishedRounds().Last
+	finished := q.getFinishedRounds()
 	entries, err := q.readEntries(ctx, marketID, request.GetRounds()...)
 	if err != nil {
 		return nil, err
 	}
 	response, inquiry := &peerpb.Countersignatures{FirstKnownRound: uint64(roundset.MaxRound)}, &peerpb.InquiryRequest{MarketId: marketID[:]}
+	var unsignedSets []network.Round
 	for index, entry := range entries {
-		round := network.Round(request.GetRounds()[index])
+		key := network.Round(request.GetRounds()[index])
 		response.Copies = append(response.Copies, convert.Map(entry.Copies, anchor.EncodeMessage)...)
-		if entry.IsDenied {
-			response.Denials = append(response.Denials, anchor.EncodeMessage(anchor.SignDenial(q.runtime.Keys.Identity, marketID, round)))
-		} else if _, isSigned := entry.FindCopy(q.runtime.Self); !isSigned && round <= lastFinished {
-			inquiry.Rounds = append(inquiry.Rounds, uint64(round))
+		_, isSigned := entry.FindCopy(q.runtime.Self)
+		switch signingID, err := q.findSigningID(marketID, key); {
+		case err != nil:
+		case entry.IsDenied:
+			response.Denials = append(response.Denials, anchor.EncodeMessage(anchor.SignDenial(q.runtime.Keys.Identity, signingID, key)))
+		case isSigned || setkey.GetRound(key) > finished.Last:
+		case setkey.IsAuction(key) && setkey.GetRound(key) >= finished.First && entry.IsRecorded:
+			// Only this process can have signed the set, and its store has lost nothing.
+			unsignedSets = append(unsignedSets, key)
+		default:
+			inquiry.Rounds = append(inquiry.Rounds, uint64(key))
 		}
 	}
-	if len(inquiry.GetRounds()) > 0 && isMarketKnown && !q.isFenced(from) {
-		q.denyRounds(marketID, q.findDeniableRounds(ctx, inquiry, request.GetCloseLeadsMs()))
+	if isMarketKnown && !q.isFenced(from) {
+		if q.denyRounds(marketID, roundset.CollectRounds(unsignedSets)); len(inquiry.GetRounds()) > 0 {
+			q.denyRounds(marketID, q.findDeniableRounds(ctx, inquiry, request.GetCloseLeadsMs()))
+		}
 	}
 	return proto.Marshal(response)
 }
@@ -86,15 +98,16 @@ func (q anchorQueries) findDeniableRounds(ctx context.Context, request *peerpb.I
 	defer cancel()
 	inquiries := map[int]anchor.Inquiry{}
 	var members []network.Identity
-	for index, round := range request.GetRounds() {
-		entry, err := q.follower.FetchEntry(ctx, network.Round(round))
+	for index, key := range request.GetRounds() {
+		round := setkey.GetRound(network.Round(key))
+		entry, err := q.follower.FetchEntry(ctx, round)
 		if err != nil {
 			continue
 		}
-		leadMs, hasLead := closeLeadsMs[round]
+		leadMs, hasLead := closeLeadsMs[key]
 		inquiries[index] = anchor.Inquiry{
 			Roster: entry.Epoch.Roster, Answers: map[network.Identity]anchor.InquiryAnswer{},
-			IsClosedTooLate: hasLead && q.isClosedTooLate(network.Round(round), time.Duration(leadMs)*time.Millisecond),
+			IsClosedTooLate: hasLead && q.isClosedTooLate(round, time.Duration(leadMs)*time.Millisecond),
 		}
 		for _, member := range entry.Epoch.Roster.Registries {
 			if !slices.Contains(members, member.Identity) {
@@ -146,7 +159,7 @@ func (q anchorQueries) answerInquiry(ctx context.Context, inquirer network.Ident
 	entries, err := q.readEntries(ctx, marketID, request.GetRounds()...)
 	for index, entry := range entries {
 		_, hasCopy := entry.FindCopy(inquirer)
-		round := network.Round(request.GetRounds()[index])
+		round := setkey.GetRound(network.Round(request.GetRounds()[index]))
 		wasRunning := round >= finished.First && round <= finished.Last
 		response.Answers = append(response.Answers, &peerpb.InquiryAnswer{HasCopy: hasCopy, IsRecorded: entry.IsRecorded, WasRunning: wasRunning})
 	}
@@ -163,21 +176,35 @@ func (q anchorQueries) GetCountersignature(ctx context.Context, request *connect
 		}
 	}
 	response := &tuvalov1.GetCountersignatureResponse{}
-	if !q.isRecent(round) {
+	signingID := marketID
+	marketID, key := q.findSet(signingID, round)
+	if round > setkey.MaxRound || !setkey.IsAuction(key) && !q.isRecent(round) {
 		return connect.NewResponse(response), nil
 	}
-	entry := q.waitForEntry(ctx, marketID, round)
+	entry := q.waitForEntry(ctx, marketID, key)
 	signed, isSigned := entry.FindCopy(q.runtime.Self)
 	switch {
 	case entry.IsDenied:
-		denial := anchor.SignDenial(q.runtime.Keys.Identity, marketID, round)
+		denial := anchor.SignDenial(q.runtime.Keys.Identity, signingID, round)
 		response.Denial = denial.Signature[:]
 	case isSigned && q.waitUntilReplicated(ctx, marketID, signed):
+		signed.Offer.Round = round
 		response.Offer, response.Signature = convert.EncodeSignedBidSet(signed.Offer), signed.Signature[:]
 	case slices.Contains(entry.Copies, anchor.Copy{Signer: q.runtime.Self, Countersignature: signed}):
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("no registry majority has synced the countersignature of round %d yet", round))
 	}
 	return connect.NewResponse(response), nil
+}
+
+// findSet returns the market and the key of the set that a client names by a market ID or by an auction's identity.
+func (q anchorQueries) findSet(signingID network.Hash, round network.Round) (marketID network.Hash, key network.Round) {
+	marketID, key = signingID, round
+	q.auctions.View(func(state *auction.State) {
+		if found := state.FindIdentity(signingID); found != nil && slices.Contains(found.ClosingRounds, round) {
+			marketID, key = found.MarketID, setkey.Make(found.Number, round)
+		}
+	})
+	return marketID, key
 }
 
 // waitForEntry waits while the denial of round may be on its way to the disk.
@@ -197,7 +224,7 @@ func (q anchorQueries) waitForEntry(ctx context.Context, marketID network.Hash, 
 // waitUntilReplicated also starts the replication of a countersignature that an earlier process has made.
 func (q anchorQueries) waitUntilReplicated(ctx context.Context, marketID network.Hash, signed anchor.Countersignature) bool {
 	if q.replicator.needsReplication(marketID, signed) {
-		entry, err := q.follower.GetEntry(signed.Offer.Round)
+		entry, err := q.follower.GetEntry(setkey.GetRound(signed.Offer.Round))
 		if err != nil {
 			return false
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -96,7 +97,8 @@ func (r *copyReplicator) recordHolder(holder network.Identity, signed anchor.Cou
 		r.handleSaved(pending.marketID, signed)
 	}
 	if isReplicated {
-		expired := roundset.New(1, anchor.GetFirstRoundWithin(r.runtime.Chain.Genesis, anchor.RecentDuration, round)-1)
+		expired := roundset.New(1, anchor.GetFirstRoundWithin(r.runtime.Chain.Genesis, anchor.RecentDuration, setkey.GetRound(round))-1)
+		expired = setkey.AddAuctions(expired)
 		r.replicated[pending.marketID] = r.replicated[pending.marketID].Subtract(expired).Union(roundset.New(round, round))
 		delete(r.pending, signed)
 		r.changes.Notify()

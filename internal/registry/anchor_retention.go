@@ -24,7 +24,8 @@ const (
 
 // anchorRetention flushes the anchor store and removes its old segments. It keeps every round for anchor.RecentDuration,
 // so that the gateways cannot hide an anchor. It keeps an older one until the gateways report that they have stored its
-// decision or that its bids have expired, unless the disk is nearly full.
+// decision or that its bids have expired, unless the disk is nearly full. The sets of auctions stay for good, as the
+// auction log does, because an auction can open months after its close.
 type anchorRetention struct {
 	runtime  *node.Runtime
 	follower *registrysync.Follower

@@ -12,9 +12,11 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry/anchorstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -35,6 +37,7 @@ const maxWriteDuration = time.Minute
 // of every countersignature. It acknowledges each copy to its signer, and each complete anchor to the gateways.
 type anchorSigner struct {
 	*clock
+	auctions   *auctionlog.Log
 	store      *anchorstore.Store
 	replicator *copyReplicator
 	slack      prometheus.Histogram
@@ -48,7 +51,7 @@ type anchorSigner struct {
 	countersigner *anchor.Countersigner
 }
 
-func registerAnchorService(c *clock, generations *witness.Server) error {
+func registerAnchorService(c *clock, generations *witness.Server, auctions *auctionlog.Log) error {
 	store, err := anchorstore.Open(c.runtime.Data, c.runtime.Log)
 	if err == nil {
 		err = store.ImportLegacyFiles(c.follower.GetChain())
@@ -56,7 +59,9 @@ func registerAnchorService(c *clock, generations *witness.Server) error {
 	if err != nil {
 		return err
 	}
-	s := &anchorSigner{clock: c, store: store, syncDue: make(chan struct{}, 1), countersigner: anchor.NewCountersigner(c.runtime.Keys.Identity, c.ticker)}
+	s := &anchorSigner{
+		clock: c, auctions: auctions, store: store, syncDue: make(chan struct{}, 1), countersigner: anchor.NewCountersigner(c.runtime.Keys.Identity, c.ticker),
+	}
 	s.replicator = newCopyReplicator(c.runtime, c.follower, func(marketID network.Hash, signed anchor.Countersignature) {
 		s.sendToGateways(marketID, transport.KindCountersignature, anchor.EncodeMessage(signed))
 	})
@@ -79,6 +84,19 @@ func registerAnchorService(c *clock, generations *witness.Server) error {
 	registerAnchorQueries(s)
 	registerAnchorRetention(c.runtime, c.follower, store)
 	return nil
+}
+
+func (s *anchorSigner) findSigningID(marketID network.Hash, key network.Round) (network.Hash, error) {
+	return setkey.FindSigningID(s.auctions.View, marketID, key)
+}
+
+// signDenial fails for the set of an auction that the node's log has not replayed yet.
+func (s *anchorSigner) signDenial(marketID network.Hash, key network.Round) (anchor.Denial, error) {
+	signingID, err := s.findSigningID(marketID, key)
+	if err != nil {
+		return anchor.Denial{}, err
+	}
+	return anchor.SignDenial(s.runtime.Keys.Identity, signingID, key), nil
 }
 
 func (s *anchorSigner) getFinishedRounds() roundset.Range {
@@ -121,26 +139,27 @@ func (s *anchorSigner) handleOffer(from network.Identity, payload []byte) {
 }
 
 func (s *anchorSigner) countersignOffer(offer proof.SignedBidSet) error {
+	round := setkey.GetRound(offer.Round)
 	// GetEntry would fetch the entry of an old round from the disk or from peers.
-	if triggered, _ := s.follower.GetTrigger(); offer.Round <= triggered.GetRound() {
+	if triggered, _ := s.follower.GetTrigger(); round <= triggered.GetRound() {
 		return errors.New("the round has been triggered")
 	}
 	if duration := s.write.GetDuration(); duration > maxWriteDuration && !s.runtime.Data.IsFull() {
 		return fmt.Errorf("the last write has not finished for %s", duration)
 	}
-	entry, err := s.follower.GetEntry(offer.Round)
-	if err != nil {
+	marketID, _ := s.follower.GetChain().FindGatewayMarket(offer.Gateway)
+	signingID, signingErr := s.findSigningID(marketID, offer.Round)
+	entry, err := s.follower.GetEntry(round)
+	if err := errors.Join(signingErr, err); err != nil {
 		return err
 	}
 	s.signMutex.Lock()
 	defer s.signMutex.Unlock()
 	var signed anchor.Countersignature
-	var marketID network.Hash
 	s.useTicker(func(chain *network.Chain, now trigger.Reading) {
-		if signed, err = s.countersigner.Countersign(chain, entry.Epoch.Roster, offer, now); err == nil {
+		if signed, err = s.countersigner.Countersign(chain, entry.Epoch.Roster, signingID, offer, now); err == nil {
 			_, upper, _ := s.ticker.BoundTrueTime(entry.Epoch.Roster, now)
-			s.slack.Observe(chain.Genesis.GetTriggerTime(offer.Round).Sub(upper).Seconds())
-			marketID, _ = chain.FindGatewayMarket(offer.Gateway)
+			s.slack.Observe(chain.Genesis.GetTriggerTime(round).Sub(upper).Seconds())
 		}
 	})
 	if err == nil {
@@ -158,7 +177,7 @@ func (s *anchorSigner) replicate(marketID network.Hash, roster *network.Roster, 
 func (s *anchorSigner) handleCopy(from network.Identity, payload []byte) {
 	signed, err := anchor.ParseMessage[anchor.Countersignature](payload)
 	marketID, isMarketKnown := s.follower.GetChain().FindGatewayMarket(signed.Offer.Gateway)
-	if round := signed.Offer.Round; err == nil && isMarketKnown && s.runtime.Chain.Genesis.CheckRound(round) == nil && s.isRecent(round) {
+	if round := setkey.GetRound(signed.Offer.Round); err == nil && isMarketKnown && s.runtime.Chain.Genesis.CheckRound(round) == nil && s.isRecent(round) {
 		s.addRecord(anchorstore.Record{MarketID: marketID, Copy: anchor.Copy{Signer: from, Countersignature: signed}})
 	}
 }
@@ -232,8 +251,9 @@ func (s *anchorSigner) announceRecords(records []anchorstore.Record) {
 		switch {
 		case record.IsDenial():
 			// The gateways fetch the earlier rounds of a backlog.
-			denial := anchor.SignDenial(s.runtime.Keys.Identity, record.MarketID, record.Denied.Last)
-			s.sendToGateways(record.MarketID, transport.KindDenial, anchor.EncodeMessage(denial))
+			if denial, err := s.signDenial(record.MarketID, record.Denied.Last); err == nil {
+				s.sendToGateways(record.MarketID, transport.KindDenial, anchor.EncodeMessage(denial))
+			}
 			continue
 		case record.Copy.Signer == s.runtime.Self:
 			s.replicator.recordHolder(s.runtime.Self, record.Copy.Countersignature)
@@ -251,11 +271,12 @@ func (s *anchorSigner) announceRecords(records []anchorstore.Record) {
 // announceAnchor tells the market's gateways if the synced copies of round contain an anchor.
 func (s *anchorSigner) announceAnchor(marketID network.Hash, round network.Round) {
 	copies := s.store.ListRecentCopies(marketID, round)
-	entry, err := s.follower.GetEntry(round)
-	if err != nil || len(copies) < proof.GetAnchorThreshold(entry.Epoch.Roster) {
+	signingID, signingErr := s.findSigningID(marketID, round)
+	entry, err := s.follower.GetEntry(setkey.GetRound(round))
+	if err != nil || signingErr != nil || len(copies) < proof.GetAnchorThreshold(entry.Epoch.Roster) {
 		return
 	}
-	collector := anchor.NewCollector(marketID, entry.Epoch.Roster)
+	collector := anchor.NewCollector(signingID, entry.Epoch.Roster)
 	for _, copied := range copies {
 		_ = collector.AddCountersignature(copied.Signer, copied.Countersignature) // An invalid signature counts as none.
 	}

@@ -127,7 +127,7 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	s.clock = newClock(runtime, source, s.machine.assignmentCount.Load, generations.IsFenced)
-	if err := registerAnchorService(s.clock, generations); err != nil {
+	if err := registerAnchorService(s.clock, generations, s.auctions); err != nil {
 		return err
 	}
 

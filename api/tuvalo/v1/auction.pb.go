@@ -165,9 +165,11 @@ type AuctionSummary struct {
 	ClosingRounds []uint64 `protobuf:"varint,8,rep,packed,name=closing_rounds,json=closingRounds,proto3" json:"closing_rounds,omitempty"`
 	OpeningRound  uint64   `protobuf:"varint,9,opt,name=opening_round,json=openingRound,proto3" json:"opening_round,omitempty"`
 	// 0 unless the auction is locked.
-	LockNumber    uint64 `protobuf:"varint,10,opt,name=lock_number,json=lockNumber,proto3" json:"lock_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LockNumber uint64 `protobuf:"varint,10,opt,name=lock_number,json=lockNumber,proto3" json:"lock_number,omitempty"`
+	// Those of `closing_rounds` that may lack acknowledged bids, because the gateways were recovered. Submit your bids again.
+	IncompleteClosingRounds []uint64 `protobuf:"varint,11,rep,packed,name=incomplete_closing_rounds,json=incompleteClosingRounds,proto3" json:"incomplete_closing_rounds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *AuctionSummary) Reset() {
@@ -268,6 +270,13 @@ func (x *AuctionSummary) GetLockNumber() uint64 {
 		return x.LockNumber
 	}
 	return 0
+}
+
+func (x *AuctionSummary) GetIncompleteClosingRounds() []uint64 {
+	if x != nil {
+		return x.IncompleteClosingRounds
+	}
+	return nil
 }
 
 type AuctionTerms struct {
@@ -553,10 +562,10 @@ func (x *AuctionRefusal) GetMessage() string {
 type GetAuctionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Waits until the auction has more excerpts than this, or is locked or cancelled.
-	KnownExcerptCount uint32 `protobuf:"varint,2,opt,name=known_excerpt_count,json=knownExcerptCount,proto3" json:"known_excerpt_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Waits until the auction has a later version than this, or is locked or cancelled.
+	KnownVersion  uint64 `protobuf:"varint,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAuctionRequest) Reset() {
@@ -596,9 +605,9 @@ func (x *GetAuctionRequest) GetName() string {
 	return ""
 }
 
-func (x *GetAuctionRequest) GetKnownExcerptCount() uint32 {
+func (x *GetAuctionRequest) GetKnownVersion() uint64 {
 	if x != nil {
-		return x.KnownExcerptCount
+		return x.KnownVersion
 	}
 	return 0
 }
@@ -606,7 +615,7 @@ func (x *GetAuctionRequest) GetKnownExcerptCount() uint32 {
 type GetAuctionResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Auction *AuctionSummary        `protobuf:"bytes,1,opt,name=auction,proto3" json:"auction,omitempty"`
-	// The final record of each version in order, and then that of the lock, without the operations of other auctions.
+	// The final records that hold its versions and its lock, in order, without the operations of other auctions.
 	Excerpts      [][]byte `protobuf:"bytes,2,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -839,7 +848,7 @@ var File_tuvalo_v1_auction_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_auction_proto_rawDesc = "" +
 	"\n" +
-	"\x17tuvalo/v1/auction.proto\x12\ttuvalo.v1\"\xdf\x02\n" +
+	"\x17tuvalo/v1/auction.proto\x12\ttuvalo.v1\"\x9b\x03\n" +
 	"\x0eAuctionSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
@@ -853,7 +862,8 @@ const file_tuvalo_v1_auction_proto_rawDesc = "" +
 	"\ropening_round\x18\t \x01(\x04R\fopeningRound\x12\x1f\n" +
 	"\vlock_number\x18\n" +
 	" \x01(\x04R\n" +
-	"lockNumber\"\xda\x01\n" +
+	"lockNumber\x12:\n" +
+	"\x19incomplete_closing_rounds\x18\v \x03(\x04R\x17incompleteClosingRounds\"\xda\x01\n" +
 	"\fAuctionTerms\x12%\n" +
 	"\x0eearliest_round\x18\x01 \x01(\x04R\rearliestRound\x12!\n" +
 	"\flatest_round\x18\x02 \x01(\x04R\vlatestRound\x12@\n" +
@@ -871,10 +881,10 @@ const file_tuvalo_v1_auction_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\v2\x19.tuvalo.v1.AuctionRefusalR\arefusal\"c\n" +
 	"\x0eAuctionRefusal\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.tuvalo.v1.AuctionRefusalReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"W\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"L\n" +
 	"\x11GetAuctionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x13known_excerpt_count\x18\x02 \x01(\rR\x11knownExcerptCount\"e\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"e\n" +
 	"\x12GetAuctionResponse\x123\n" +
 	"\aauction\x18\x01 \x01(\v2\x19.tuvalo.v1.AuctionSummaryR\aauction\x12\x1a\n" +
 	"\bexcerpts\x18\x02 \x03(\fR\bexcerpts\"[\n" +

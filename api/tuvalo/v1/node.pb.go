@@ -114,7 +114,7 @@ type NodeStatus struct {
 	// Gateways: the market's name, or "default", and its ID.
 	Market   string `protobuf:"bytes,50,opt,name=market,proto3" json:"market,omitempty"`
 	MarketId []byte `protobuf:"bytes,51,opt,name=market_id,json=marketId,proto3" json:"market_id,omitempty"`
-	// Gateways of a retiring market: the highest round that holds retained bids, or 0.
+	// Gateways of a retiring market: the highest round or closing round that holds retained bids, or 0.
 	LastBidRound *uint64 `protobuf:"varint,52,opt,name=last_bid_round,json=lastBidRound,proto3,oneof" json:"last_bid_round,omitempty"`
 	// Why the node cannot do its job now. Empty when it is ready.
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`

@@ -27,6 +27,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -53,6 +54,8 @@ type Space struct {
 	BytesPerSecond float64
 	// LastRound, unless 0, is the last round for whose file there is space.
 	LastRound network.Round
+	// HasFewFiles refuses the bids of auctions, whose sets take a file each however far away they close.
+	HasFewFiles bool
 }
 
 // Config holds an Admitter's dependencies.
@@ -60,6 +63,7 @@ type Config struct {
 	Chain    *network.Chain
 	Log      *bidlog.Log
 	Schedule Schedule
+	Auctions Auctions
 	GetSpace func() Space
 	// IsRetiring reports whether the market admits no new bids. It may be nil.
 	IsRetiring func() bool
@@ -99,6 +103,8 @@ func New(config Config) *Admitter {
 type Outcome struct {
 	// Sealed is nil if the bid could not be parsed.
 	bidlog.Submission
+	// Auction is the state of the bid's auction after the bid's arrival, or nil.
+	Auction *auction.Auction
 	Verdict bidlog.Verdict
 	// Explanation accompanies a refusal.
 	Explanation string
@@ -182,9 +188,14 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	groups, enrolments := map[flowKey][]*Outcome{}, enrolmentCache{}
 	arrivedAt := proof.NewReceiptTime(time.Now())
 	for i, data := range bids {
-		outcome := &outcomes[i]
-		outcome.ArrivedAt = arrivedAt
-		if outcome.request = call; a.parseBid(data, outcome) {
+		outcomes[i].request, outcomes[i].ArrivedAt = call, arrivedAt
+		a.parseBid(data, &outcomes[i])
+	}
+	if err := a.findAuctions(ctx, outcomes); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNothingStored, err)
+	}
+	for i := range outcomes {
+		if outcome := &outcomes[i]; outcome.Verdict == 0 {
 			key := flowKey{client: client}
 			// Anyone can make up identities, so all that are not enrolled share one flow.
 			if enrolments.isEnrolled(a.Log, outcome.Sealed.Trader) {
@@ -236,21 +247,16 @@ func (c enrolmentCache) isEnrolled(log *bidlog.Log, trader network.Identity) boo
 	return isEnrolled
 }
 
-func (a *Admitter) parseBid(data []byte, outcome *Outcome) (isWellFormed bool) {
+func (a *Admitter) parseBid(data []byte, outcome *Outcome) {
 	var err error
 	switch outcome.Sealed, err = bid.Parse(data); {
 	case errors.Is(err, bid.ErrOversized):
 		outcome.decide(bidlog.VerdictOversized, err.Error())
 	case err != nil:
 		outcome.decide(bidlog.VerdictMalformed, err.Error())
-	case outcome.Sealed.IsAuction():
-		outcome.decide(bidlog.VerdictMalformed, "this gateway takes no bids for auctions")
-	case a.Chain.Genesis.CheckRound(outcome.Sealed.Round) != nil:
+	case !outcome.Sealed.IsAuction() && a.Chain.Genesis.CheckRound(outcome.Sealed.Round) != nil:
 		a.refuseUnscheduled(outcome)
-	default:
-		return true
 	}
-	return false
 }
 
 func (a *Admitter) refuseUnscheduled(outcome *Outcome) {
@@ -269,18 +275,18 @@ func (o *Outcome) explainVerdict(verdict bidlog.Verdict) (explanation string) {
 	case bidlog.VerdictMarketRetiring:
 		explanation = "the market admits no new bids"
 	case bidlog.VerdictExpired:
-		explanation = fmt.Sprintf("round %d is closed and its bids are past their retention", sealed.Round)
+		explanation = fmt.Sprintf("%s is closed and its bids are past their retention", o.DescribeSet())
 	case bidlog.VerdictTooLate:
-		explanation = fmt.Sprintf("round %d closed without this bid", sealed.Round)
+		explanation = fmt.Sprintf("%s closed without this bid", o.DescribeSet())
 	case bidlog.VerdictNotEnrolled:
 		explanation = fmt.Sprintf("trader %s is not enrolled", sealed.Trader)
 	case bidlog.VerdictPredecessorMissing:
-		explanation = fmt.Sprintf("round %d lacks the session's preceding bid %d; repeat this bid after that one", sealed.Round, o.Position.Predecessor)
+		explanation = fmt.Sprintf("%s lacks the session's preceding bid %d; repeat this bid after that one", o.DescribeSet(), o.Position.Predecessor)
 	case bidlog.VerdictOvertaken:
-		explanation = fmt.Sprintf("round %d already holds a later bid of the session", sealed.Round)
+		explanation = fmt.Sprintf("%s already holds a later bid of the session", o.DescribeSet())
 	case bidlog.VerdictRoundFull:
-		explanation = fmt.Sprintf("round %d is at or near its maximum of bids or bytes, and takes no more from trader %s",
-			sealed.Round, sealed.Trader)
+		explanation = fmt.Sprintf("%s is at or near its maximum of bids or bytes, and takes no more from trader %s",
+			o.DescribeSet(), sealed.Trader)
 	}
 	return explanation
 }

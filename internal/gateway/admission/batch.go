@@ -83,7 +83,7 @@ func (a *Admitter) processBatch(ctx context.Context, outcomes []*Outcome, onChec
 		checkTime.Add(int64(time.Since(start)))
 	})
 	onChecked(time.Duration(checkTime.Load()))
-	b.admitBids(ctx, keepUndecided(outcomes), false)
+	b.admitBids(ctx, b.selectUnsuspended(ctx, keepUndecided(outcomes)), false)
 	b.endPreparation()
 	b.tasks.Wait()
 	cancel()
@@ -96,7 +96,7 @@ func (a *Admitter) checkBids(outcomes []*Outcome) {
 	for i, outcome := range outcomes {
 		bids[i] = outcome.Sealed
 	}
-	signatureErrors := bid.VerifySignatures(bids, a.Chain.MarketID)
+	signatureErrors := bid.VerifyMixedSignatures(bids, func(i int) network.Hash { return outcomes[i].GetSigningID(a.Chain.MarketID) })
 	points, hasValidPoint := a.points.decodePoints(bids)
 	for i, outcome := range outcomes {
 		outcome.Hash, outcome.Point = outcome.Sealed.ComputeHash(), points[i]
@@ -116,7 +116,7 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 		enrolments := enrolmentCache{}
 		_, lastScheduled := b.Schedule.GetScheduledRange()
 		outcomes = slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
-			isUnknown := outcome.Sealed.Round > lastScheduled || !enrolments.isEnrolled(b.Log, outcome.Sealed.Trader)
+			isUnknown := outcome.isBeyondSchedule(lastScheduled) || !enrolments.isEnrolled(b.Log, outcome.Sealed.Trader)
 			if isUnknown {
 				unknown = append(unknown, outcome)
 			}
@@ -166,7 +166,9 @@ func (b *batch) selectWithSpace(ctx context.Context, outcomes []*Outcome, space 
 		switch {
 		case space.IsLow:
 			outcome.Explanation = "the gateways' disks are nearly full; no new bid is stored until space is added or bids expire"
-		case space.LastRound > 0 && outcome.Sealed.Round > space.LastRound:
+		case outcome.Auction != nil && space.HasFewFiles:
+			outcome.Explanation = "the gateway's disk has too few free inodes or blocks for the bids of auctions"
+		case outcome.Auction == nil && space.LastRound > 0 && outcome.Sealed.Round > space.LastRound:
 			outcome.Explanation = fmt.Sprintf("the gateway's disk has no space yet for rounds after %d", space.LastRound)
 		default:
 			return false
@@ -189,7 +191,7 @@ func (b *batch) startTask(outcomes []*Outcome, decide func() error) {
 }
 
 func (b *batch) catchUp(ctx context.Context, outcomes []*Outcome, lastScheduled network.Round) error {
-	if slices.ContainsFunc(outcomes, func(outcome *Outcome) bool { return outcome.Sealed.Round > lastScheduled }) {
+	if slices.ContainsFunc(outcomes, func(outcome *Outcome) bool { return outcome.isBeyondSchedule(lastScheduled) }) {
 		if err := b.Schedule.SyncSchedule(ctx); err != nil {
 			return fmt.Errorf("catch up with the schedule: %w", err)
 		}
@@ -255,7 +257,7 @@ func (b *batch) checkSchedule(ctx context.Context, outcomes []*Outcome) error {
 	first, last := b.Schedule.GetScheduledRange()
 	for _, outcome := range outcomes {
 		sealed := outcome.Sealed
-		if outcome.Verdict != 0 {
+		if outcome.Verdict != 0 || outcome.Auction != nil {
 			continue
 		}
 		if sealed.Round < first || sealed.Round > last {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -125,10 +126,10 @@ func (b *budget) getShareWeight() int {
 
 // getRoundShare creates the entry of outcome's round if there is none.
 func (b *budget) getRoundShare(outcome *Outcome) *roundShare {
-	share := b.rounds[outcome.Sealed.Round]
+	share := b.rounds[outcome.GetSetKey()]
 	if share == nil {
 		share = &roundShare{}
-		b.rounds[outcome.Sealed.Round] = share
+		b.rounds[outcome.GetSetKey()] = share
 	}
 	return share
 }
@@ -185,7 +186,7 @@ func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough netwo
 		})
 		maps.DeleteFunc(l.budgets, func(_ network.Identity, idle *budget) bool {
 			maps.DeleteFunc(idle.rounds, func(round network.Round, share *roundShare) bool {
-				return round <= closedThrough || share.storedWeight+share.inFlightWeight == 0
+				return setkey.GetRound(round) <= closedThrough || share.storedWeight+share.inFlightWeight == 0
 			})
 			return idle.reservedCount == 0 && len(idle.rounds) == 0 && idle.isFullAfter(idleAt.Sub(idle.updatedAt))
 		})

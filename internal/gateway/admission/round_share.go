@@ -55,8 +55,8 @@ func (s *roundShare) chargeBid(outcome *Outcome, shareWeight int, now time.Time)
 }
 
 func (s *roundShare) explainRefusal(outcome *Outcome, shareWeight int) string {
-	explanation := fmt.Sprintf("trader %s has used up its %d bytes of round %d, where a bid counts as at least %d",
-		outcome.Sealed.Trader, shareWeight, outcome.Sealed.Round, minBidWeight)
+	explanation := fmt.Sprintf("trader %s has used up its %d bytes of %s, where a bid counts as at least %d",
+		outcome.Sealed.Trader, shareWeight, outcome.DescribeSet(), minBidWeight)
 	if s.storedWeight+minBidWeight > shareWeight+maxReserveWeight {
 		return explanation + ", and its reserve for cancellations"
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -206,7 +207,7 @@ func (s *sequencer) releaseHeld(keys []bidlog.SessionKey, lastNumbers []uint64, 
 		}
 		state.storedNumber, waitingKeys = max(state.storedNumber, lastNumbers[i]), append(waitingKeys, key)
 		state.held = slices.DeleteFunc(state.held, func(outcome *Outcome) bool {
-			isExpired := key.Round <= cutoffRound || now.Sub(outcome.heldAt) >= holdTimeout
+			isExpired := setkey.GetRound(key.Round) <= cutoffRound || now.Sub(outcome.heldAt) >= holdTimeout
 			if isExpired {
 				expired = append(expired, outcome)
 			}

@@ -65,8 +65,8 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 	statuses, err := a.Log.ReadAdmissionStatuses(getSubmissions(shed))
 	finalVerdictCount := 0
 	for i, status := range statuses {
-		round := shed[i].Sealed.Round
-		isClosed := progress.ExpiredThrough < round && round <= progress.ClosedThrough && status.Verdict != bidlog.VerdictExpired
+		key := shed[i].GetSetKey()
+		isClosed := progress.ExpiredThrough < key && progress.IsClosed(key) && status.Verdict != bidlog.VerdictExpired
 		switch {
 		case status.Verdict == bidlog.VerdictDuplicate, status.Verdict == bidlog.VerdictUnreadable:
 			shed[i].Verdict = status.Verdict
@@ -75,7 +75,7 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 			finalVerdictCount++
 			verdict := bidlog.VerdictTooLate
 			// Only its trader may learn that an ID is in use.
-			if status.Verdict == bidlog.VerdictIDConflict && shed[i].Sealed.VerifySignature(a.Chain.MarketID) == nil {
+			if status.Verdict == bidlog.VerdictIDConflict && shed[i].Sealed.VerifySignature(shed[i].GetSigningID(a.Chain.MarketID)) == nil {
 				verdict = bidlog.VerdictIDConflict
 			}
 			shed[i].Verdict, shed[i].Explanation = verdict, shed[i].explainVerdict(verdict)

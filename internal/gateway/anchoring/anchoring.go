@@ -3,6 +3,8 @@
 // The gateway offers each bid set (offers.go) and collects what the registry sends back (collectors.go). It fetches what
 // did not arrive (resolver.go, fetch.go), and keeps each decision in memory (decisions.go) until the bid log has it (committer.go).
 //
+// The closing rounds of auctions take the same path, under their keys of package setkey (auctions.go).
+//
 // Invariants:
 //   - Only a committed close is offered.
 //   - A round is undecided unless verified signatures of the registry decide it. No timeout, and no lack of a record, does.
@@ -14,18 +16,21 @@ package anchoring
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -51,6 +56,7 @@ type replica struct {
 	log      *bidlog.Log
 	trees    *bidtree.Cache
 	group    *replication.Group
+	auctions *auctions.Catalog
 }
 
 func (r replica) getTriggeredRound() network.Round {
@@ -84,8 +90,9 @@ type Service struct {
 // New registers the service's handlers, tasks and metrics.
 func New(
 	runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log, trees *bidtree.Cache, group *replication.Group, witness *witness.Client,
+	catalog *auctions.Catalog,
 ) *Service {
-	s := &Service{replica: replica{runtime, follower, log, trees, group}, witness: witness, decisions: newDecisionCache()}
+	s := &Service{replica: replica{runtime, follower, log, trees, group, catalog}, witness: witness, decisions: newDecisionCache()}
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_gateway_cutoff_margin_seconds", Help: "The exchange's cutoff margin."},
 		func() float64 { return log.GetProgress().Cutoff.Margin.Seconds() })
 	registerSaver(s.replica, s.decisions)
@@ -93,6 +100,7 @@ func New(
 	s.resolver = registerResolver(s.replica, s.decisions, s.collectors)
 	s.committer = registerCommitter(s.replica, s.decisions)
 	runtime.Go("bid set offers", s.runOffers)
+	runtime.Go("offers of auctions", s.runAuctionOffers)
 	registerCoverageMonitor(s)
 	return s
 }
@@ -142,14 +150,14 @@ func (s *Service) WaitDecisions(ctx context.Context, first network.Round, count 
 		if err != nil || len(undecided) == 0 {
 			return decisions, err
 		}
-		lastDue := max(s.getTriggeredRound(), s.log.GetProgress().OpenedThrough)
-		if !isRequested && lastDue >= undecided.GetHighest() {
+		lastDue, lastUndecided := max(s.getTriggeredRound(), s.log.GetProgress().OpenedThrough), setkey.GetRound(undecided.GetHighest())
+		if !isRequested && lastDue >= lastUndecided {
 			s.resolver.requestRounds(undecided)
 			deadline = slices.MinFunc([]time.Time{deadline, time.Now().Add(maxTransitTime)}, time.Time.Compare)
 			pollInterval, isRequested = commitPollInterval, true
 		}
 		// The signatures of a round that is no longer live arrive only in answer to the request.
-		isLive := undecided.GetHighest() >= anchor.GetFirstRoundWithin(s.runtime.Chain.Genesis, liveDuration, lastDue)
+		isLive := lastUndecided >= anchor.GetFirstRoundWithin(s.runtime.Chain.Genesis, liveDuration, lastDue)
 		isAnswered := !isLive && !s.resolver.hasPendingRequest(undecided)
 		if timeout := time.Until(deadline); timeout <= 0 || isAnswered {
 			decisions, _, err = s.listDecisions(ctx, first, count)
@@ -189,6 +197,9 @@ func (s *Service) ImportAnchor(ctx context.Context, imported *proof.Anchor) erro
 	isMissing, err := s.committer.checkDecision(ctx, imported.Round, anchor.Decision{Anchor: imported})
 	if err != nil || !isMissing {
 		return err
+	}
+	if !s.canStore(imported.Round) {
+		return fmt.Errorf("the gateways have not activated format %d", bidlog.AuctionFormat)
 	}
 	if err := s.log.StoreAnchors(ctx, []proof.Anchor{*imported}); err != nil {
 		return err

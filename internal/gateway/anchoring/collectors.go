@@ -1,6 +1,7 @@
 package anchoring
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -26,8 +28,8 @@ type roundCollector struct {
 	syncedSets map[network.Identity]proof.BidSet
 }
 
-func newRoundCollector(marketID network.Hash, roster *network.Roster) *roundCollector {
-	return &roundCollector{anchor.NewCollector(marketID, roster), roster, map[network.Identity]proof.BidSet{}}
+func newRoundCollector(signingID network.Hash, roster *network.Roster) *roundCollector {
+	return &roundCollector{anchor.NewCollector(signingID, roster), roster, map[network.Identity]proof.BidSet{}}
 }
 
 func (c *roundCollector) addHolder(holder network.Identity, set proof.BidSet) {
@@ -98,22 +100,24 @@ func handleMessages[T anchor.Message](t *collectorTable, kind transport.Kind, ha
 	})
 }
 
-// updateCollector calls update with the mutex held, unless round is outside collectionWindow or has a durable anchor.
-func (t *collectorTable) updateCollector(round network.Round, update func(*roundCollector) error) error {
+// updateCollector calls update with the mutex held, unless the set is outside collectionWindow or has a durable anchor.
+func (t *collectorTable) updateCollector(key network.Round, update func(*roundCollector) error) error {
+	round := setkey.GetRound(key)
 	isTooFarAhead := anchor.GetFirstRoundWithin(t.runtime.Chain.Genesis, collectionWindow, round) > t.getTriggeredRound()+1
 	if isTooFarAhead || round < t.getFirstRoundWithin(collectionWindow) {
 		return nil
 	}
+	signingID, signingErr := t.auctions.FindSigningID(key)
 	entry, err := t.follower.GetEntry(round)
-	if err != nil {
+	if err := errors.Join(signingErr, err); err != nil {
 		return err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	collector := t.collectors[round]
+	collector := t.collectors[key]
 	if collector == nil {
-		collector = &liveCollector{roundCollector: newRoundCollector(t.runtime.MarketID, entry.Epoch.Roster)}
-		t.collectors[round] = collector
+		collector = &liveCollector{roundCollector: newRoundCollector(signingID, entry.Epoch.Roster)}
+		t.collectors[key] = collector
 	} else if collector.GetAnchor() != nil && collector.isDurable() {
 		return nil
 	}
@@ -123,7 +127,7 @@ func (t *collectorTable) updateCollector(round network.Round, update func(*round
 		t.anchorCount.Inc()
 	}
 	if collector.isDurable() {
-		t.decisions.add(round, collector.GetDecision(), true)
+		t.decisions.add(key, collector.GetDecision(), true)
 	}
 	return err
 }
@@ -146,7 +150,7 @@ func (t *collectorTable) sweepRounds() roundset.Set {
 	defer t.mutex.Unlock()
 	var unacknowledged []network.Round
 	for round, collector := range t.collectors {
-		if round < first {
+		if setkey.GetRound(round) < first {
 			delete(t.collectors, round)
 		} else if collector.GetAnchor() != nil && time.Since(collector.completedAt) > maxTransitTime && !collector.isDurable() {
 			unacknowledged = append(unacknowledged, round)

@@ -54,7 +54,7 @@ func (c *committer) run(ctx context.Context) error {
 		changed, status := c.decisions.changes.GetChannel(), c.group.GetStatus()
 		c.decisions.removeExpired()
 		due := slices.DeleteFunc(c.decisions.listUnstored(), func(cached *cachedDecision) bool {
-			isStorable := status.CaughtUp && (cached.Anchor != nil || status.ActiveFormat >= bidlog.DenialFormat)
+			isStorable := status.CaughtUp && c.canStore(cached.round) && (cached.Anchor != nil || status.ActiveFormat >= bidlog.DenialFormat)
 			return !isStorable || !status.IsLeader && time.Since(cached.addedAt) < followerDelay
 		})
 		for batch := range slices.Chunk(due, maxCommitCount) {

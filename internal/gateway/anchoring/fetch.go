@@ -9,6 +9,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -23,14 +24,16 @@ func (r replica) fetchRecords(ctx context.Context, rounds []network.Round, obser
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	collectors, request := map[network.Round]*roundCollector{}, &peerpb.CountersignatureRequest{IncludeCopies: true, CloseLeadsMs: map[uint64]uint32{}}
-	for _, round := range rounds {
+	for _, key := range rounds {
+		round := setkey.GetRound(key)
+		signingID, signingErr := r.auctions.FindSigningID(key)
 		entry, err := r.follower.FetchEntry(ctx, round)
-		if err != nil {
+		if err != nil || signingErr != nil {
 			continue
 		}
-		collectors[round], request.Rounds = newRoundCollector(r.runtime.MarketID, entry.Epoch.Roster), append(request.Rounds, uint64(round))
+		collectors[key], request.Rounds = newRoundCollector(signingID, entry.Epoch.Roster), append(request.Rounds, uint64(key))
 		if lead, hasLead := r.log.FindCloseLead(round); hasLead && observed.Contains(round) {
-			request.CloseLeadsMs[uint64(round)] = uint32(min(lead, anchor.Window).Milliseconds())
+			request.CloseLeadsMs[uint64(key)] = uint32(min(lead, anchor.Window).Milliseconds())
 		}
 	}
 	if len(collectors) == 0 {

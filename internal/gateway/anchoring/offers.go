@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -16,7 +17,7 @@ import (
 // offerInterval gives a round with a long margin about ten offers, so a short outage of a registry node costs no anchor.
 const offerInterval = anchor.OfferLead / 10
 
-// pendingOffers holds the closed rounds that can still get an anchor, in ascending order.
+// pendingOffers holds the closed rounds that can still get an anchor.
 type pendingOffers struct {
 	mutex  sync.Mutex
 	rounds []network.Round
@@ -41,17 +42,22 @@ func (s *Service) runOffers(ctx context.Context) error {
 			continue
 		}
 		round = max(round, s.getTriggeredRound()) + 1
-		// A replica that has just started cannot read its closed rounds yet, and leaves them to the repeated offers.
-		if set, err := s.waitPositionedSet(ctx, round); err != nil {
-			s.runtime.Log.Debug("bid set not offered yet", "round", round, "error", err)
-		} else {
-			s.sendOffer(set)
-		}
-		s.pending.mutex.Lock()
-		s.pending.rounds = append(s.pending.rounds, round)
-		s.pending.mutex.Unlock()
+		s.offerAtClose(ctx, round)
 	}
 	return nil
+}
+
+// offerAtClose waits for the close of the set that has key, offers it, and hands it to the repeated offers.
+func (s *Service) offerAtClose(ctx context.Context, key network.Round) {
+	// A replica that has just started cannot read its closed rounds yet, and leaves them to the repeated offers.
+	if set, err := s.waitPositionedSet(ctx, key); err != nil {
+		s.runtime.Log.Debug("bid set not offered yet", "set", setkey.Describe(key), "error", err)
+	} else {
+		s.sendOffer(set)
+	}
+	s.pending.mutex.Lock()
+	defer s.pending.mutex.Unlock()
+	s.pending.rounds = append(s.pending.rounds, key)
 }
 
 func (s *Service) waitPositionedSet(ctx context.Context, round network.Round) (set positionedSet, err error) {
@@ -80,9 +86,9 @@ func (s *Service) listPendingRounds(last network.Round) (rounds []network.Round)
 	triggered := s.getTriggeredRound()
 	s.pending.mutex.Lock()
 	defer s.pending.mutex.Unlock()
-	s.pending.rounds = slices.DeleteFunc(s.pending.rounds, func(round network.Round) bool { return round <= triggered })
+	s.pending.rounds = slices.DeleteFunc(s.pending.rounds, func(round network.Round) bool { return setkey.GetRound(round) <= triggered })
 	for _, round := range s.pending.rounds {
-		if round <= last && s.collectors.getCompletionTime(round).IsZero() {
+		if setkey.GetRound(round) <= last && s.collectors.getCompletionTime(round).IsZero() {
 			rounds = append(rounds, round)
 		}
 	}
@@ -91,10 +97,12 @@ func (s *Service) listPendingRounds(last network.Round) (rounds []network.Round)
 
 func (s *Service) sendOffer(set positionedSet) {
 	chain := s.follower.GetChain()
-	if !anchor.IsVoter(chain, s.runtime.Self) {
+	signingID, err := s.auctions.FindSigningID(set.Round)
+	if err != nil || !anchor.IsVoter(chain, s.runtime.Self) {
 		return
 	}
-	signed := proof.SignBidSet(set.BidSet, s.runtime.Keys.Identity, s.runtime.MarketID, chain.GetLatestRoster().Version)
+	signed := proof.SignBidSet(setkey.GetSignedForm(set.BidSet), s.runtime.Keys.Identity, signingID, chain.GetLatestRoster().Version)
+	signed.BidSet = set.BidSet
 	offer := set.position.Prepend(anchor.EncodeMessage(signed))
 	// The peers include a removed registry node for as long as an epoch names it.
 	for _, peer := range s.follower.ListPeers(network.RoleRegistry) {

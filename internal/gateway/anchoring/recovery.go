@@ -33,7 +33,11 @@ func (s *Service) FindLostAnchors(ctx context.Context, survivor *bidlog.Log) (fi
 	source.log, source.trees = survivor, bidtree.NewCache(survivor)
 	first := anchor.GetFirstRoundWithin(s.runtime.Chain.Genesis, progress.Cutoff.Margin+followerDelay+commitTimeout, progress.ClosedThrough)
 	firstScheduled, lastScheduled := s.follower.GetScheduledRange()
-	undecided, _ := source.listUndecidedRounds(roundset.New(max(first, firstScheduled), min(progress.ClosedThrough, lastScheduled)))
+	recent := roundset.New(max(first, firstScheduled), min(progress.ClosedThrough, lastScheduled))
+	if s.group.GetActiveFormat() >= bidlog.AuctionFormat {
+		recent = recent.Union(s.auctions.ListSets(recent))
+	}
+	undecided, _ := source.listUndecidedRounds(recent)
 	for rounds := range slices.Chunk(undecided, anchor.MaxRequestRoundCount) {
 		collectors := s.fetchRecords(ctx, rounds, nil)
 		for _, round := range slices.Sorted(maps.Keys(collectors)) {

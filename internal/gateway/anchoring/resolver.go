@@ -9,6 +9,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -185,8 +186,9 @@ func (r *resolver) trackRounds() {
 		lowest -= min(lowest, anchor.MaxRequestRoundCount)
 	}
 	tracked, salvaged := roundset.New(max(lowest, first), last), r.log.GetSalvagedRounds().Intersect(roundset.New(1, last))
+	tracked = tracked.Union(r.auctions.ListSets(tracked))
 	r.retries.addRounds(tracked.Subtract(r.tracked).Union(salvaged.Subtract(r.salvaged)))
-	r.retries.removeRounds(roundset.New(1, first-1))
+	r.retries.removeRounds(setkey.AddAuctions(roundset.New(1, first-1)))
 	r.tracked, r.salvaged = tracked, salvaged
 }
 
@@ -202,6 +204,7 @@ func (r *resolver) reportNeededRounds() {
 		return
 	}
 	needed := roundset.New(r.getFirstRetainedRound(), roundset.MaxRound).Subtract(r.tracked).Union(r.retries.listRounds())
+	needed = needed.Union(roundset.New(setkey.MaxRound, roundset.MaxRound)) // The registry keeps every set of an auction.
 	for _, peer := range r.follower.ListPeers(network.RoleRegistry) {
 		r.runtime.Mesh.Send(peer, transport.KindNeededRounds, anchor.EncodeRounds(needed))
 	}

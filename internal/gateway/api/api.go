@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlist"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
@@ -21,6 +22,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/livepage"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
@@ -30,15 +32,17 @@ import (
 
 // Config holds the parts of a gateway. Register gives each handler only those that it uses.
 type Config struct {
-	Follower *registrysync.Follower
-	Releaser *releasedriver.Releaser
-	Group    *replication.Group
-	Log      *bidlog.Log
-	Trees    *bidtree.Cache
-	Admitter *admission.Admitter
-	Opener   *opening.Service
-	Anchors  *anchoring.Service
-	Barrier  *consistency.Barrier
+	Follower   *registrysync.Follower
+	Releaser   *releasedriver.Releaser
+	Group      *replication.Group
+	Log        *bidlog.Log
+	Trees      *bidtree.Cache
+	Admitter   *admission.Admitter
+	Opener     *opening.Service
+	Anchors    *anchoring.Service
+	Barrier    *consistency.Barrier
+	Auctions   *auctions.Catalog
+	AuctionLog *auctionlog.Log
 	// Proofs serves only final proofs.
 	Proofs consistency.ProofSource
 	// GetRegistryTime decides the expiry of tokens and credentials, because this gateway's clock may be wrong.
@@ -63,10 +67,10 @@ type exchangeHandler struct {
 func Register(runtime *node.Runtime, config Config) {
 	log, barrier, follower, genesis := config.Log, config.Barrier, config.Follower, runtime.Chain.Genesis
 	metrics, responses := newMetrics(runtime.Metrics), newResponseLimits(config.Opener.IsLive)
-	rounds := roundChecker{follower, metrics.openSeconds}
+	rounds := roundChecker{follower, config.Auctions, metrics.openSeconds}
 	signer := &signer{
 		self: runtime.Self, key: runtime.Keys.Identity, marketID: runtime.MarketID, getChain: follower.GetChain,
-		barrier: barrier, trees: config.Trees, anchors: config.Anchors,
+		barrier: barrier, trees: config.Trees, anchors: config.Anchors, auctions: config.Auctions,
 	}
 	authorizer := &authorizer{
 		self: runtime.Self, getChain: follower.GetChain, getRegistryTime: config.GetRegistryTime,
@@ -105,6 +109,11 @@ func Register(runtime *node.Runtime, config Config) {
 	public.Handle(requireToken(tuvalov1connect.NewOpeningServiceHandler(openings, node.HandlerOptions, guard)))
 	_, bulkOpenings := tuvalov1connect.NewOpeningServiceHandler(openings, node.BulkHandlerOptions, guard)
 	public.Handle(requireToken(tuvalov1connect.OpeningServiceGetPairingValuesProcedure, bulkOpenings))
+	auctionPrefix, auctionHandler := tuvalov1connect.NewAuctionServiceHandler(
+		&auctionService{log: config.AuctionLog, rounds: rounds, barrier: barrier}, node.HandlerOptions, strict, guard)
+	public.Handle(requireToken(auctionPrefix, auctionHandler))
+	public.Handle(tuvalov1connect.AuctionServiceGetAuctionProcedure, auctionHandler)
+	public.Handle(tuvalov1connect.AuctionServiceListAuctionsProcedure, auctionHandler)
 	public.Handle(tuvalov1connect.NewGenerationServiceHandler(grantService{authorizer}, node.HandlerOptions))
 	public.Handle(peerpbconnect.NewGrantServiceHandler(grantService{authorizer}, node.HandlerOptions))
 	livepage.Register(public, livepage.Config{

@@ -12,6 +12,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/loglimit"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 )
@@ -26,7 +27,7 @@ type auditLog struct{ log *slog.Logger }
 // isAdministrative reports whether an authenticated procedure may change anything. A new one counts until it is classified.
 func isAdministrative(procedure string) bool {
 	return procedureScopes[procedure] != credential.ScopeReadBids &&
-		procedure != tuvalov1connect.ExchangeServiceListTradersProcedure
+		procedure != tuvalov1connect.ExchangeServiceListTradersProcedure && procedure != tuvalov1connect.AuctionServiceGetAuctionKeyProcedure
 }
 
 func (a auditLog) describeCall(source *caller) *slog.Logger {
@@ -69,6 +70,11 @@ func listSubjects(message any) []string {
 		var id credential.ID
 		copy(id[:], request.GetId())
 		return []string{id.String()}
+	case *tuvalov1.SubmitAuctionCommandRequest:
+		if command, err := auction.ParseCommand(request.GetCommand()); err == nil {
+			return []string{fmt.Sprintf("%s %.128q version:%d closing_round:%d opening_round:%d",
+				command.Action, command.Name, command.Version, command.ClosingRound, command.OpeningRound)}
+		}
 	}
 	return []string{fmt.Sprintf("%.256v", message)}
 }

@@ -32,6 +32,9 @@ var procedureScopes = map[string]credential.Scope{
 	tuvalov1connect.ExchangeServiceEnrollTradersProcedure:   credential.ScopeManageTraders,
 	tuvalov1connect.ExchangeServiceRevokeTradersProcedure:   credential.ScopeManageTraders,
 	tuvalov1connect.ExchangeServiceListTradersProcedure:     credential.ScopeManageTraders,
+
+	tuvalov1connect.AuctionServiceSubmitAuctionCommandProcedure: credential.ScopeManageAuctions,
+	tuvalov1connect.AuctionServiceGetAuctionKeyProcedure:        credential.ScopeManageAuctions,
 }
 
 // caller is the source of one authenticated request.

@@ -39,7 +39,11 @@ func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuv
 	if reader.Err != nil {
 		return nil, newArgumentError("%w", reader.Err)
 	}
-	if !trader.Verify(bid.ComputeLookupDigest(s.marketID, trader, id), signature) {
+	scope, err := s.findLookupScope(ctx, request.Msg.GetAuction())
+	if err != nil {
+		return nil, err
+	}
+	if !trader.Verify(bid.ComputeLookupDigest(scope.signingID, trader, id), signature) {
 		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("signature is not that of trader %s on the lookup of bid %s", trader, id))
 	}
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.LookupBidResponse, error) {
@@ -49,8 +53,8 @@ func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuv
 		}
 		var lookup bidlog.Lookup
 		err = s.barrier.ConfirmReceipts(ctx, func() (rounds []network.Round, err error) {
-			if lookup, err = s.log.LookupBid(ctx, trader, id); lookup.Found {
-				rounds = []network.Round{lookup.Record.Round}
+			if lookup, err = scope.lookupBid(ctx, trader, id); lookup.Found {
+				rounds = []network.Round{scope.getSetKey(lookup.Record.Round)}
 			}
 			return rounds, err
 		})
@@ -58,15 +62,17 @@ func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuv
 			return nil, err
 		}
 		// A bid that is absent from an incomplete round may have been stored once, as for an expired round.
-		closedMarks := s.barrier.GetIncompleteRounds().Intersect(roundset.New(1, lookup.ClosedThrough))
+		closedMarks := scope.selectRounds(s.barrier.GetIncompleteRounds()).Intersect(roundset.New(1, lookup.ClosedThrough))
 		forgotten := max(lookup.ExpiredThrough, closedMarks.GetHighest())
-		response := &tuvalov1.LookupBidResponse{ClosedRound: uint64(lookup.ClosedThrough), ExpiredRound: uint64(forgotten)}
+		response := &tuvalov1.LookupBidResponse{
+			ClosedRound: uint64(lookup.ClosedThrough), ExpiredRound: uint64(forgotten), AuctionIdentity: bidSetName{auction: scope.auction}.getIdentity(),
+		}
 		if record := lookup.Record; lookup.Found {
 			receipt := proof.Receipt{Round: record.Round, Epoch: record.Epoch, Trader: trader, BidID: id, BidHash: record.Hash}
 			if request.Msg.GetIncludeReceivedAt() {
 				receipt.ReceivedAt = record.ReceivedAt
 			}
-			response.Receipt = s.signer.signReceipt(receipt, rosterVersion)
+			response.Receipt = s.signer.signReceipt(receipt, scope.signingID, rosterVersion)
 		}
 		return response, nil
 	})
@@ -78,7 +84,7 @@ func (s *bidService) GetInclusion(ctx context.Context, request *connect.Request[
 	if reader.Err != nil {
 		return nil, newArgumentError("%w", reader.Err)
 	}
-	round, err := s.rounds.checkRound(request.Msg.GetRound())
+	set, err := s.rounds.checkSet(ctx, request.Msg.GetAuction(), request.Msg.GetRound())
 	if err != nil {
 		return nil, err
 	}
@@ -86,54 +92,57 @@ func (s *bidService) GetInclusion(ctx context.Context, request *connect.Request[
 	if status := s.getReplicaStatus(); !status.CaughtUp {
 		return nil, convertError(fmt.Errorf("this gateway has not caught up: %s", status.Waiting))
 	}
-	if err := s.barrier.WaitClosed(ctx, round); err != nil {
+	if err := s.barrier.WaitClosed(ctx, set.key); err != nil {
 		return nil, convertError(err)
 	}
-	inclusion, err := s.trees.WaitInclusion(ctx, round, bidHash)
+	inclusion, err := s.trees.WaitInclusion(ctx, set.key, bidHash)
 	if err == nil {
 		err = s.signer.signRoot(&inclusion.Root)
 	}
 	if err != nil {
 		return nil, convertError(err)
 	}
-	decisions, err := s.anchors.WaitDecisions(ctx, round, 1)
+	decisions, err := s.anchors.WaitDecisions(ctx, set.key, 1)
 	if err != nil {
 		return nil, convertError(err)
 	}
-	if inclusion.Anchor = decisions[0].Anchor; request.Msg.GetIncludeAnchorStatus() {
-		inclusion.AnchorStatus, inclusion.Denials = decisions[0].GetStatusOf(inclusion.Root), decisions[0].Denials
+	decision := decisions[0].GetSignedForm()
+	if inclusion.Anchor = decision.Anchor; request.Msg.GetIncludeAnchorStatus() {
+		inclusion.AnchorStatus, inclusion.Denials = decision.GetStatusOf(inclusion.Root), decision.Denials
 	}
 	response := convert.EncodeInclusion(inclusion)
-	response.BidHash = bidHash[:]
+	response.BidHash, response.AuctionIdentity = bidHash[:], set.getIdentity()
 	return connect.NewResponse(response), nil
 }
 
 func (s *bidService) GetBidRoot(ctx context.Context, request *connect.Request[tuvalov1.GetBidRootRequest]) (*connect.Response[tuvalov1.GetBidRootResponse], error) {
-	round, err := s.rounds.checkRound(request.Msg.GetRound())
+	set, err := s.rounds.checkSet(ctx, request.Msg.GetAuction(), request.Msg.GetRound())
 	if err != nil {
 		return nil, err
 	}
-	root, err := s.signer.waitSignedRoot(ctx, round)
+	root, err := s.signer.waitSignedRoot(ctx, set.key)
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return connect.NewResponse(&tuvalov1.GetBidRootResponse{Root: convert.EncodeBidRoot(root)}), nil
+	return connect.NewResponse(&tuvalov1.GetBidRootResponse{Root: convert.EncodeBidRoot(root), AuctionIdentity: set.getIdentity()}), nil
 }
 
 // maxResponseHashes keeps an anonymous caller's response near 64 KiB.
 const maxResponseHashes = 2048
 
 func (s *bidService) GetBidHashes(ctx context.Context, request *connect.Request[tuvalov1.GetBidHashesRequest]) (*connect.Response[tuvalov1.GetBidHashesResponse], error) {
-	round, err := s.rounds.checkRound(request.Msg.GetRound())
+	set, err := s.rounds.checkSet(ctx, request.Msg.GetAuction(), request.Msg.GetRound())
 	if err != nil {
 		return nil, err
 	}
-	if err := s.barrier.WaitClosed(ctx, round); err != nil {
+	if err := s.barrier.WaitClosed(ctx, set.key); err != nil {
 		return nil, convertError(err)
 	}
-	hashes, err := s.trees.WaitHashes(ctx, round, request.Msg.GetFirstIndex(), maxResponseHashes)
+	hashes, err := s.trees.WaitHashes(ctx, set.key, request.Msg.GetFirstIndex(), maxResponseHashes)
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return connect.NewResponse(&tuvalov1.GetBidHashesResponse{BidHashes: convert.Map(hashes, func(hash network.Hash) []byte { return hash[:] })}), nil
+	return connect.NewResponse(&tuvalov1.GetBidHashesResponse{
+		BidHashes: convert.Map(hashes, func(hash network.Hash) []byte { return hash[:] }), AuctionIdentity: set.getIdentity(),
+	}), nil
 }

@@ -9,10 +9,12 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 )
 
@@ -25,9 +27,9 @@ func convertError(err error) error {
 	switch connectErr, ok := errors.AsType[*connect.Error](err); {
 	case ok:
 		return connectErr
-	case errors.Is(err, bidlog.ErrExpired):
+	case errors.Is(err, bidlog.ErrExpired), errors.Is(err, auctions.ErrCancelled):
 		code = connect.CodeFailedPrecondition
-	case errors.Is(err, registrysync.ErrBeforeSchedule), errors.Is(err, opening.ErrNoSuchBid):
+	case errors.Is(err, registrysync.ErrBeforeSchedule), errors.Is(err, opening.ErrNoSuchBid), errors.Is(err, auction.ErrUnknown):
 		code = connect.CodeNotFound
 	case errors.Is(err, replication.ErrOverloaded):
 		code = connect.CodeResourceExhausted

@@ -11,18 +11,23 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// listIncompleteRounds returns the marked rounds among those of the stored bids.
-func listIncompleteRounds(outcomes []admission.Outcome) (rounds []uint64) {
+// listIncompleteRounds returns the marked rounds among those of the stored bids, and the indexes of the stored bids of marked auctions.
+func listIncompleteRounds(outcomes []admission.Outcome) (rounds []uint64, auctionIndexes []uint32) {
 	for i := range outcomes {
-		if outcome := &outcomes[i]; outcome.Verdict.IsStored() && outcome.IsRoundIncomplete {
+		if outcome := &outcomes[i]; !outcome.Verdict.IsStored() || !outcome.IsRoundIncomplete {
+			continue
+		} else if outcome.Sealed.IsAuction() {
+			auctionIndexes = append(auctionIndexes, uint32(i))
+		} else {
 			rounds = append(rounds, uint64(outcome.Sealed.Round))
 		}
 	}
 	slices.Sort(rounds)
-	return slices.Compact(rounds)
+	return slices.Compact(rounds), auctionIndexes
 }
 
 // checkComplete refuses a request that names an incomplete round, unless the caller has said that it
@@ -35,7 +40,10 @@ func checkComplete(barrier *consistency.Barrier, header http.Header, message any
 	if err := barrier.CheckNotFenced(); err != nil {
 		return convertError(err)
 	}
-	rounds := barrier.GetIncompleteRounds()
+	if named, isSetRequest := message.(setRequest); isSetRequest && named.GetAuction() != "" {
+		return nil // Every caller that knows auctions reads marks, and the mark of the round itself is not about the auction.
+	}
+	rounds := setkey.SelectRounds(barrier.GetIncompleteRounds())
 	if !rounds.Contains(network.Round(request.GetRound())) || header.Get(tuvalov1.AcceptIncompleteHeader) == "true" {
 		return nil
 	}

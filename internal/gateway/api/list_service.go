@@ -56,7 +56,7 @@ func (s *listService) ListBids(ctx context.Context, request *connect.Request[tuv
 		if err != nil {
 			return nil, err
 		}
-		s.signer.signReceipts(page.Receipts, rosterVersion, true)
+		s.signer.signReceipts(page.Receipts, s.signer.marketID, rosterVersion, true)
 		return &tuvalov1.ListBidsResponse{
 			Receipts: convert.Map(page.Receipts, convert.EncodeReceipt), NextRound: uint64(page.Next.Round), NextIndex: page.Next.Index,
 			IsLastPage: page.IsLast && includesOpen, ExpiredRound: uint64(page.ExpiredThrough),

@@ -17,7 +17,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releaserelay"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // maxRequestSealedBids bounds a response of GetSealedBids to 17 MB.
@@ -36,8 +35,10 @@ func (s *openingService) WatchOpening(ctx context.Context, request *connect.Requ
 	stream *connect.ServerStream[tuvalov1.WatchOpeningResponse],
 ) error {
 	var sent opening.Status
-	sendStatus := func(status opening.Status) (err error) {
-		response := &tuvalov1.WatchOpeningResponse{BidCount: status.BidCount, ByteCount: status.ByteCount, ServesPairingValues: true}
+	sendStatus := func(set bidSetName, status opening.Status) (err error) {
+		response := &tuvalov1.WatchOpeningResponse{
+			BidCount: status.BidCount, ByteCount: status.ByteCount, ServesPairingValues: true, AuctionIdentity: set.getIdentity(),
+		}
 		if status.RoundKey != sent.RoundKey {
 			response.RoundKey = status.RoundKey[:]
 		}
@@ -62,16 +63,18 @@ func (s *openingService) WatchOpening(ctx context.Context, request *connect.Requ
 		sent = status
 		return sendWithTimeout(ctx, stream, response)
 	}
-	return s.rounds.serveRound(request.Msg.GetRound(), func(round network.Round) error { return s.opener.WatchRound(ctx, round, sendStatus) })
+	return s.rounds.serveSet(ctx, request.Msg, func(set bidSetName) error {
+		return s.opener.WatchRound(ctx, set.key, func(status opening.Status) error { return sendStatus(set, status) })
+	})
 }
 
 func (s *openingService) GetSealedBids(ctx context.Context, request *connect.Request[tuvalov1.GetSealedBidsRequest],
 ) (*connect.Response[tuvalov1.GetSealedBidsResponse], error) {
-	round, err := s.rounds.checkRound(request.Msg.GetRound())
+	set, err := s.rounds.checkSet(ctx, request.Msg.GetAuction(), request.Msg.GetRound())
 	if err != nil {
 		return nil, err
 	}
-	count := request.Msg.GetCount()
+	round, count := set.key, request.Msg.GetCount()
 	if count < 1 || count > maxRequestSealedBids {
 		return nil, newArgumentError("count is %d, expected 1 to %d", count, maxRequestSealedBids)
 	}
@@ -93,11 +96,13 @@ func (s *openingService) GetSealedBids(ctx context.Context, request *connect.Req
 		return nil, convertError(err)
 	}
 	sizes := convert.Map(bodies, func(body bidlog.Body) uint32 { return uint32(len(body.Sealed)) })
-	times, err := s.signer.signTimes(bodies)
+	times, err := s.signer.signTimes(set.key, bodies)
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: sealedBids, Sizes: sizes, ReceiptTimes: times}), nil
+	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{
+		SealedBids: sealedBids, Sizes: sizes, ReceiptTimes: times, AuctionIdentity: set.getIdentity(),
+	}), nil
 }
 
 func (s *openingService) GetPairingValues(ctx context.Context, request *connect.Request[tuvalov1.GetPairingValuesRequest],
@@ -107,19 +112,21 @@ func (s *openingService) GetPairingValues(ctx context.Context, request *connect.
 	}
 	node.ExpectLargeResponses(ctx)
 	var values []byte
-	err := s.rounds.serveRound(request.Msg.GetRound(), func(round network.Round) (err error) {
-		values, err = s.opener.ComputeValues(ctx, round, request.Msg.GetIndexes(), request.Msg.GetSequence())
+	var set bidSetName
+	err := s.rounds.serveSet(ctx, request.Msg, func(checked bidSetName) (err error) {
+		set = checked
+		values, err = s.opener.ComputeValues(ctx, set.key, request.Msg.GetIndexes(), request.Msg.GetSequence())
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	release, err := s.responses.chargeMessage(ctx, network.Round(request.Msg.GetRound()), len(values))
+	release, err := s.responses.chargeMessage(ctx, set.key, len(values))
 	if err != nil {
 		return nil, err
 	}
 	getCaller(ctx).releaseResponse = release
-	return connect.NewResponse(&tuvalov1.GetPairingValuesResponse{Values: values}), nil
+	return connect.NewResponse(&tuvalov1.GetPairingValuesResponse{Values: values, AuctionIdentity: set.getIdentity()}), nil
 }
 
 func checkIndexes(indexes []uint64) error {

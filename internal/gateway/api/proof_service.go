@@ -119,7 +119,8 @@ func (s *proofService) SubmitAnchor(ctx context.Context, request *connect.Reques
 	if submitted == nil || reader.Err != nil {
 		return nil, newArgumentError("%w", cmp.Or(reader.Err, errors.New("anchor is missing")))
 	}
-	round, err := s.rounds.checkRound(uint64(submitted.Round))
+	round := submitted.Round
+	set, err := s.rounds.checkSet(ctx, request.Msg.GetAuction(), uint64(round))
 	if err != nil {
 		return nil, err
 	}
@@ -128,9 +129,14 @@ func (s *proofService) SubmitAnchor(ctx context.Context, request *connect.Reques
 		if err != nil {
 			return nil, err
 		}
-		if err := submitted.Verify(s.follower.GetChain(), entry); err != nil {
+		chain := s.follower.GetChain()
+		if set.auction != nil {
+			chain = chain.SelectAuction(set.auction.Identity)
+		}
+		if err := submitted.Verify(chain, entry); err != nil {
 			return nil, newArgumentError("%w", err)
 		}
+		submitted.Round = set.key
 		if err = s.anchors.ImportAnchor(ctx, submitted); errors.Is(err, anchoring.ErrOtherBids) {
 			return nil, newArgumentError("round %d: %w", round, err)
 		}

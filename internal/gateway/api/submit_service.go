@@ -51,6 +51,10 @@ var refusalForms = map[bidlog.Verdict]struct {
 
 	bidlog.VerdictOvertaken:          {label: "overtaken", reason: tuvalov1.RefusalReason_REFUSAL_REASON_OVERTAKEN},
 	bidlog.VerdictPredecessorMissing: {label: "predecessor_missing", reason: tuvalov1.RefusalReason_REFUSAL_REASON_PREDECESSOR_MISSING},
+
+	bidlog.VerdictUnknownAuction:   {label: "unknown_auction", reason: tuvalov1.RefusalReason_REFUSAL_REASON_UNKNOWN_AUCTION},
+	bidlog.VerdictAuctionHalted:    {label: "auction_halted", reason: tuvalov1.RefusalReason_REFUSAL_REASON_AUCTION_HALTED},
+	bidlog.VerdictAuctionCancelled: {label: "auction_cancelled", reason: tuvalov1.RefusalReason_REFUSAL_REASON_AUCTION_CANCELLED},
 }
 
 // incompleteRoundReasons replaces each final reason that rests on a round's lack of the bid. A marked round may have lost the bid.
@@ -158,28 +162,38 @@ func (s *submitService) submitBids(
 	if err != nil {
 		return nil, err
 	}
-	receipts := make([]proof.Receipt, 0, len(outcomes))
+	// One signature covers the receipts of the rounds, or those of one auction.
+	receipts := map[network.Hash][]proof.Receipt{}
 	for i := range outcomes {
 		if sealed := outcomes[i].Sealed; outcomes[i].Verdict.IsStored() {
 			receipt := proof.Receipt{Round: sealed.Round, Epoch: sealed.Epoch, Trader: sealed.Trader, BidID: sealed.ID, BidHash: outcomes[i].Hash}
 			if request.GetIncludeReceivedAt() {
 				receipt.ReceivedAt = outcomes[i].ReceivedAt
 			}
-			receipts = append(receipts, receipt)
+			signingID := outcomes[i].GetSigningID(s.signer.marketID)
+			if receipts[signingID] == nil && !sealed.IsAuction() {
+				receipts[signingID] = make([]proof.Receipt, 0, len(outcomes))
+			}
+			receipts[signingID] = append(receipts[signingID], receipt)
 		}
 	}
-	s.signer.signReceipts(receipts, rosterVersion, request.GetAcceptReceiptPaths())
+	for signingID, group := range receipts {
+		s.signer.signReceipts(group, signingID, rosterVersion, request.GetAcceptReceiptPaths())
+	}
 	verdicts, elapsed := make([]*tuvalov1.Verdict, len(outcomes)), time.Since(start).Seconds()
 	for i := range outcomes {
 		if !outcomes[i].Verdict.IsStored() {
 			verdicts[i] = &tuvalov1.Verdict{Outcome: &tuvalov1.Verdict_Refusal{Refusal: s.encodeRefusal(&outcomes[i])}}
 			continue
 		}
-		verdicts[i] = &tuvalov1.Verdict{Outcome: &tuvalov1.Verdict_Receipt{Receipt: convert.EncodeReceipt(receipts[0])}}
-		receipts = receipts[1:]
+		signingID := outcomes[i].GetSigningID(s.signer.marketID)
+		verdicts[i] = &tuvalov1.Verdict{Outcome: &tuvalov1.Verdict_Receipt{Receipt: convert.EncodeReceipt(receipts[signingID][0])}}
+		receipts[signingID] = receipts[signingID][1:]
 		s.metrics.acknowledgeSeconds.Observe(elapsed)
 	}
-	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IncompleteRounds: listIncompleteRounds(outcomes), IsOrdered: len(positions) > 0}, nil
+	response := &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IsOrdered: len(positions) > 0}
+	response.IncompleteRounds, response.IncompleteAuctionVerdicts = listIncompleteRounds(outcomes)
+	return response, nil
 }
 
 func (s *submitService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refusal {
@@ -187,8 +201,8 @@ func (s *submitService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refu
 	s.metrics.refusals.WithLabelValues(form.label).Inc()
 	refusal := &tuvalov1.Refusal{Reason: form.reason, Limit: form.limit, Message: outcome.Explanation}
 	if reason, isReplaced := incompleteRoundReasons[outcome.Verdict]; isReplaced && outcome.IsRoundIncomplete {
-		refusal.Reason, refusal.Message = reason, fmt.Sprintf("round %d lacks this bid and no longer takes it, "+
-			"but a recovery has marked it as incomplete, so an earlier copy may have been stored", outcome.Sealed.Round)
+		refusal.Reason, refusal.Message = reason, fmt.Sprintf("%s lacks this bid and no longer takes it, "+
+			"but a recovery has marked it as incomplete, so an earlier copy may have been stored", outcome.DescribeSet())
 	}
 	if outcome.Verdict == bidlog.VerdictUnscheduled {
 		_, last := s.getScheduledRange()

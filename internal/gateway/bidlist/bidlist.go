@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/costcache"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -110,7 +111,7 @@ func (l *Lister) scanPage(trader network.Identity, start Cursor, includesOpen bo
 	progress := l.log.GetProgress()
 	rounds := roundset.New(1, progress.ClosedThrough)
 	if includesOpen {
-		rounds = rounds.Union(open)
+		rounds = rounds.Union(setkey.SelectRounds(open))
 	}
 	if start.Round <= progress.ExpiredThrough {
 		start = Cursor{Round: progress.ExpiredThrough + 1}

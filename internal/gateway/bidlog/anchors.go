@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -81,13 +82,25 @@ func (l *Log) ReadAnchors(first network.Round, count int) ([]*proof.Anchor, erro
 // readAnchors is ReadAnchors, but waits for the repair of a damaged segment only until ctx ends.
 func (l *Log) readAnchors(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
 	anchors := make([]*proof.Anchor, count)
-	return anchors, l.readHistory(skipState, func(store *segment.Store, _ uint64) error {
-		rounds, err := store.ReadArchive(ctx, first, count, segment.RecordAnchor)
-		for i := 0; i < len(rounds) && err == nil; i++ {
-			if len(rounds[i]) > 0 {
-				anchors[i], err = proof.ParseAnchor(rounds[i][0])
-			}
+	rounds, err := l.readArchive(ctx, first, count, segment.RecordAnchor)
+	for i := 0; i < len(rounds) && err == nil; i++ {
+		if len(rounds[i]) > 0 {
+			anchors[i], err = proof.ParseAnchor(rounds[i][0])
 		}
+	}
+	return anchors, err
+}
+
+// readArchive is segment.Store.ReadArchive, also for the sets of auctions.
+func (l *Log) readArchive(ctx context.Context, first network.Round, count int, recordType segment.RecordType) (records [][][]byte, err error) {
+	err = l.readHistory(func(state pebble.Reader, _ *Progress) (isFound bool, err error) {
+		if setkey.IsAuction(first) {
+			records, err = readAuctionRecords(state, first, count, recordType)
+		}
+		return setkey.IsAuction(first), err
+	}, func(store *segment.Store, _ uint64) (err error) {
+		records, err = store.ReadArchive(ctx, first, count, recordType)
 		return err
 	})
+	return records, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 )
 
 // An item of commandAppend is: y coordinate of U, size (2), sealed bid. Every byte of it is written to the
@@ -110,7 +111,7 @@ func (o *ownAppends) decodeCommand(body []byte) (absentSequence uint64, items []
 	if items = o.findItems(body); items == nil {
 		items = parseAppendItems(body[8:])
 	}
-	if slices.ContainsFunc(items, func(item appendItem) bool { return !isStorable(item.sealed.Round) }) {
+	if slices.ContainsFunc(items, func(item appendItem) bool { return setkey.GetBidKey(item.sealed) == 0 }) {
 		return 0, nil
 	}
 	return binary.BigEndian.Uint64(body), items

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -39,13 +40,13 @@ func ClosesOnlyThrough(command []byte, last network.Round) bool {
 func (l *Log) WaitClosed(ctx context.Context, round network.Round) error {
 	for {
 		changed := l.WatchProgress()
-		if l.GetProgress().ClosedThrough >= round {
+		if l.GetProgress().IsClosed(round) {
 			return nil
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return fmt.Errorf("wait for the close of round %d: %w", round, ctx.Err())
+			return fmt.Errorf("wait for the close of %s: %w", setkey.Describe(round), ctx.Err())
 		}
 	}
 }
@@ -64,7 +65,7 @@ func (m *Machine) applyClose(batch *pebble.Batch, item closeItem) error {
 		}
 	}
 	m.progress.ClosedThrough = closed
-	maps.DeleteFunc(m.openRounds, func(round network.Round, _ *openRound) bool { return round <= closed })
+	maps.DeleteFunc(m.openRounds, func(round network.Round, _ *openRound) bool { return m.progress.IsClosed(round) })
 	if err := m.window.trim(batch, closed); err != nil {
 		return err
 	}

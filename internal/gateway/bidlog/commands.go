@@ -57,6 +57,8 @@ var commandHandlers = map[byte]commandHandler{
 	commandMigrate:            handleItems((*Machine).applyMigrate),
 	commandSetCutoff:          handleItems((*Machine).applySetCutoff),
 	commandAnchor:             (*Machine).applyAnchors,
+	commandEndAuction:         handleItems((*Machine).applyEndAuction),
+	commandExpireAuction:      (*Machine).applyExpireAuction,
 	commandDeny:               (*Machine).applyDenials,
 }
 

@@ -68,13 +68,11 @@ func (l *Log) ReadDecisions(ctx context.Context, first network.Round, count int)
 	if err != nil || !slices.Contains(anchors, nil) {
 		return decisions, err
 	}
-	return decisions, l.readHistory(skipState, func(store *segment.Store, _ uint64) error {
-		rounds, err := store.ReadArchive(ctx, first, count, segment.RecordDenials)
-		for index, records := range rounds {
-			if anchors[index] == nil && len(records) > 0 {
-				decisions[index].Denials = decodeItems[network.Vote](records[0])
-			}
+	rounds, err := l.readArchive(ctx, first, count, segment.RecordDenials)
+	for index, records := range rounds {
+		if anchors[index] == nil && len(records) > 0 {
+			decisions[index].Denials = decodeItems[network.Vote](records[0])
 		}
-		return err
-	})
+	}
+	return decisions, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -38,6 +39,9 @@ func ReadView(state pebble.Reader) (view segment.View, err error) {
 		return view, err
 	}
 	if view.Incomplete, err = readRoundSet(state, prefixIncomplete); err != nil {
+		return view, err
+	}
+	if view.ExpiredAuctions, err = readExpiredAuctions(state); err != nil {
 		return view, err
 	}
 	view.Sequence, err = statekv.ReadUint64(state, sequenceKey)
@@ -77,7 +81,11 @@ func (m *Machine) startFork(batch *pebble.Batch, generation uint64, lastRound ne
 
 // appendArchive cannot tell whether the archive already holds data, so readers must skip repetitions.
 func (m *Machine) appendArchive(batch *pebble.Batch, round network.Round, recordType segment.RecordType, data []byte) error {
-	if m.progress.Format == LegacyFormat || !isStorable(round) && !isLockKey(round) {
+	if m.progress.Format == LegacyFormat {
+		return nil
+	} else if setkey.IsAuction(round) {
+		return saveAuctionRecord(batch, round, recordType, data)
+	} else if !isStorable(round) && !isLockKey(round) {
 		return nil
 	}
 	if err := m.store.AppendArchive(round, recordType, data); err != nil {

@@ -133,13 +133,16 @@ func (l *Log) ListRevokedTraders() (revisions map[network.Identity]uint64, err e
 }
 
 // ListRoundsAtRisk returns the open rounds that have bids, and the rounds that have already lost some.
+// Both include the sets of auctions.
 func (l *Log) ListRoundsAtRisk() (roundset.Set, error) {
 	var rounds []network.Round
 	err := l.viewWithProgress(func(state pebble.Reader, progress *Progress) (err error) {
 		for _, prefix := range []byte{prefixBidsExtent, migrate.PrefixRound} {
 			first := statekv.MakeRoundKey(prefix, progress.ClosedThrough+1)
 			err = errors.Join(err, statekv.ScanRange(state, first, []byte{prefix + 1}, func(key, _ []byte) (bool, error) {
-				rounds = append(rounds, statekv.DecodeRound(key[1:]))
+				if round := statekv.DecodeRound(key[1:]); !progress.IsClosed(round) {
+					rounds = append(rounds, round)
+				}
 				return true, nil
 			}))
 		}

@@ -111,6 +111,7 @@ func (m *Machine) discardSegments(batch *pebble.Batch, lost segment.Rounds) (rou
 	for _, id := range dropped {
 		if id.Kind == segment.KindBids {
 			delete(m.openRounds, id.Round)
+			err = errors.Join(err, deleteAuctionIDs(batch, id.Round))
 		}
 		err = errors.Join(err, batch.Delete(statekv.MakeRoundKey(extentPrefixes[id.Kind], id.Round), nil))
 	}

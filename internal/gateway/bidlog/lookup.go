@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -136,6 +137,27 @@ const statusTimeout = 3 * time.Second
 // ReadAdmissionStatuses returns the verdict that each submission would get from this replica's state.
 // It notes in each submission what it found, which saves Submit that work.
 func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatus, error) {
+	isAuction := func(submission *Submission) bool { return submission.Sealed.IsAuction() }
+	if !slices.ContainsFunc(submissions, isAuction) {
+		return l.readRoundStatuses(submissions)
+	}
+	statuses, err := l.readAuctionStatuses(submissions)
+	var others []AdmissionStatus
+	if forRounds := slices.DeleteFunc(slices.Clone(submissions), isAuction); err == nil && len(forRounds) > 0 {
+		others, err = l.readRoundStatuses(forRounds)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i, submission := range submissions {
+		if !isAuction(submission) {
+			statuses[i], others = others[0], others[1:]
+		}
+	}
+	return statuses, nil
+}
+
+func (l *Log) readRoundStatuses(submissions []*Submission) ([]AdmissionStatus, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
 	names := make([]segment.BidName, len(submissions))

@@ -9,6 +9,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -50,7 +51,7 @@ func EncodeFullRounds(rounds []network.Round) []byte {
 }
 
 func (m *Machine) applyMarkFull(batch *pebble.Batch, round network.Round) error {
-	if round <= m.progress.ClosedThrough {
+	if m.progress.IsClosed(round) {
 		return nil
 	}
 	delete(m.openRounds, round)
@@ -60,9 +61,9 @@ func (m *Machine) applyMarkFull(batch *pebble.Batch, round network.Round) error 
 // reserveBid charges sealed to its round, unless the round has no room for it.
 // A refusal does not depend on the bid's own size, so it is final.
 func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *openRound) (hasRoom bool, err error) {
-	quota, byteCount := legacyQuota, uint64(0)
+	quota, byteCount, setKey := legacyQuota, uint64(0), setkey.GetBidKey(sealed)
 	if !open.isLegacy {
-		quota, byteCount = segmentQuota, m.store.GetExtent(segment.GetBidsID(sealed.Round)).Size
+		quota, byteCount = segmentQuota, m.store.GetExtent(segment.GetBidsID(setKey)).Size
 	}
 	switch {
 	case open.isFull:
@@ -72,7 +73,7 @@ func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *open
 	case open.bidCount >= quota.maxBids || byteCount+uint64(bid.MaxSealedSize) > quota.maxBytes:
 		return false, nil
 	}
-	key := makeReservedKey(sealed.Round, sealed.Trader)
+	key := makeReservedKey(setKey, sealed.Trader)
 	count, err := statekv.ReadUint64(batch, key)
 	if err != nil || count >= maxReservedBids {
 		return false, err

@@ -4,10 +4,12 @@
 // The state database holds only what can change. Bids, bid sets, attestations and anchors are
 // appended to the segments of package segment, and the state holds the extents of those.
 //
+// Wherever a round names a bid set, it may be the key of an auction's closing round; see auctions.go.
+//
 // Invariants:
 //   - Applying a command depends on the state database alone, never on a segment, a clock or
 //     a replica's configuration. Every command may be applied twice.
-//   - A (trader, bid ID) is stored at most once, and a closed round gains no bid.
+//   - A (trader, bid ID) is stored at most once among the rounds and once in each auction, and a closed round gains no bid.
 //   - A round's bids are deleted only after it has opened; its root stays.
 //   - A round's attestations are only appended to, so its proof never changes.
 //
@@ -37,6 +39,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -93,6 +96,9 @@ type Progress struct {
 }
 
 const legacyProgressSize = 6 * 8
+
+// IsClosed reports whether the set that has key takes no more bids.
+func (p Progress) IsClosed(key network.Round) bool { return setkey.GetRound(key) <= p.ClosedThrough }
 
 // CheckRetained fails with ErrExpired if the bids of round are past their retention.
 func (p Progress) CheckRetained(round network.Round) error {

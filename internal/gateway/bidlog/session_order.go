@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -34,7 +35,7 @@ type Position struct {
 	Predecessor uint64
 }
 
-// SessionKey names the bids of one session in one round.
+// SessionKey names the bids of one session in one round, or in the set whose key Round is.
 type SessionKey struct {
 	Round     network.Round
 	Trader    network.Identity
@@ -43,7 +44,7 @@ type SessionKey struct {
 
 // GetSessionKey requires a Position.
 func (s *Submission) GetSessionKey() SessionKey {
-	return SessionKey{s.Sealed.Round, s.Sealed.Trader, s.Position.SessionID}
+	return SessionKey{s.GetSetKey(), s.Sealed.Trader, s.Position.SessionID}
 }
 
 func (k SessionKey) encode() []byte {
@@ -128,7 +129,7 @@ func (o *sessionOrder) checkPosition(state pebble.Reader, index int, item append
 	if !isOrdered {
 		return VerdictAdmissible, nil, nil
 	}
-	key := SessionKey{item.sealed.Round, item.sealed.Trader, position.SessionID}
+	key := SessionKey{setkey.GetBidKey(item.sealed), item.sealed.Trader, position.SessionID}
 	if last = o.lastNumbers[key]; last == nil {
 		last = &lastNumber{key: key.encode()}
 		last.number, err = statekv.ReadUint64(state, last.key)

@@ -10,6 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/migrate"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -87,6 +88,9 @@ func (m *Machine) applySettle(batch *pebble.Batch, set proof.BidSet) error {
 // ReadBidSet returns the kept bid set of a settled or expired round, or else ErrUnsettled.
 // Its OrderHash is zero if the round had bids and expired in LegacyFormat.
 func (l *Log) ReadBidSet(ctx context.Context, round network.Round) (set proof.BidSet, err error) {
+	if setkey.IsAuction(round) {
+		return l.readExpiredAuctionSet(round)
+	}
 	err = l.readHistory(func(state pebble.Reader, progress *Progress) (bool, error) {
 		switch {
 		case round <= progress.SettledThrough:

@@ -1,6 +1,7 @@
 package bidlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -153,7 +155,15 @@ func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrd
 	}
 	mayBeStored := m.window.findStoredSince(absentSequence, fingerprints)
 	for i, item := range items {
-		if mayBeStored[fingerprints[i]] {
+		needsCheck, err := mayBeStored[fingerprints[i]], error(nil)
+		if item.sealed.IsAuction() {
+			var record Record
+			record, err = readAuctionID(batch, auction.Number(item.sealed.Epoch), item.sealed.Trader, item.sealed.ID)
+			needsCheck = record.Round > 0
+		}
+		if err != nil {
+			return nil, err
+		} else if needsCheck {
 			verdicts[i] = byte(verdictCheckAgain)
 			continue
 		}
@@ -171,7 +181,11 @@ func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrd
 				verdict = verdictStoredWithoutTime
 			}
 			stored.sequence, err = m.writeBid(batch, item, receivedAt, keys[i], open)
-			stored.value, mayBeStored[fingerprints[i]] = statekv.AppendUint64(stored.value, fingerprints[i]), true
+			if item.sealed.IsAuction() {
+				err = cmp.Or(err, saveAuctionID(batch, item.sealed, receivedAt))
+			} else {
+				stored.value, mayBeStored[fingerprints[i]] = statekv.AppendUint64(stored.value, fingerprints[i]), true
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -181,8 +195,11 @@ func (m *Machine) appendBids(batch *pebble.Batch, body []byte, order *sessionOrd
 	if stored.sequence == 0 {
 		return verdicts, nil
 	}
-	return verdicts, errors.Join(
-		m.saveOpenRounds(batch), order.saveNumbers(batch), m.window.saveGroup(batch, stored), m.window.trim(batch, m.progress.ClosedThrough))
+	err := errors.Join(m.saveOpenRounds(batch), order.saveNumbers(batch))
+	if stored.countBids() == 0 {
+		return verdicts, err
+	}
+	return verdicts, errors.Join(err, m.window.saveGroup(batch, stored), m.window.trim(batch, m.progress.ClosedThrough))
 }
 
 func (m *Machine) writeBid(batch *pebble.Batch, item appendItem, receivedAt proof.ReceiptTime, key idindex.Key, open *openRound) (sequence uint64, err error) {
@@ -213,24 +230,25 @@ func (m *Machine) admitBid(batch *pebble.Batch, sealed *bid.Sealed, status Admis
 	if m.retirement.IsRetiring {
 		return VerdictMarketRetiring, nil, nil
 	}
-	open := m.openRounds[sealed.Round]
+	round := setkey.GetBidKey(sealed)
+	open := m.openRounds[round]
 	if open == nil {
-		legacyCount, err := readLegacyCount(batch, &m.progress, sealed.Round)
-		fullCount, fullErr := statekv.ReadUint64(batch, makeFullKey(sealed.Round))
+		legacyCount, err := readLegacyCount(batch, &m.progress, round)
+		fullCount, fullErr := statekv.ReadUint64(batch, makeFullKey(round))
 		if err := errors.Join(err, fullErr); err != nil {
 			return 0, nil, err
 		}
 		open = &openRound{bidCount: legacyCount, isLegacy: legacyCount > 0 || m.progress.Format == LegacyFormat, isFull: fullCount == math.MaxUint64}
 		if !open.isLegacy {
-			open.bidCount = m.store.GetExtent(segment.GetBidsID(sealed.Round)).Count
+			open.bidCount = m.store.GetExtent(segment.GetBidsID(round)).Count
 		}
-		m.openRounds[sealed.Round] = open
+		m.openRounds[round] = open
 	}
 	if hasRoom, err := m.reserveBid(batch, sealed, open); err != nil || !hasRoom {
 		return VerdictRoundFull, nil, err
 	}
 	if open.bidCount++; !open.isChanged {
-		open.isChanged, m.changedRounds = true, append(m.changedRounds, sealed.Round)
+		open.isChanged, m.changedRounds = true, append(m.changedRounds, round)
 	}
 	return VerdictStored, open, nil
 }
@@ -243,6 +261,9 @@ func (m *Machine) saveOpenRounds(batch *pebble.Batch) (err error) {
 			err = errors.Join(err, batch.Set(statekv.MakeRoundKey(migrate.PrefixRound, round), statekv.AppendUint64(nil, open.bidCount), nil))
 		} else {
 			err = errors.Join(err, m.saveExtent(batch, segment.GetBidsID(round)))
+		}
+		if setkey.IsAuction(round) {
+			delete(m.openRounds, round) // Each close scans the cache, and thousands of auctions are open for months.
 		}
 	}
 	m.changedRounds = m.changedRounds[:0]

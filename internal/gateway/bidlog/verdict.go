@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 )
 
 // Verdict is the outcome of one bid.
@@ -46,6 +47,9 @@ const (
 	VerdictRoundShareUsed
 	// VerdictUnreadable is no refusal: a stored bid has the same ID, and no gateway can read it.
 	VerdictUnreadable
+	VerdictUnknownAuction
+	VerdictAuctionHalted
+	VerdictAuctionCancelled
 )
 
 // IsStored reports whether the bid is in the log.
@@ -65,7 +69,7 @@ type AdmissionStatus struct {
 // getNewBidStatus returns the status of a bid whose ID is not stored.
 func (m *Machine) getNewBidStatus(progress *Progress, sealed *bid.Sealed) AdmissionStatus {
 	switch {
-	case sealed.Round <= progress.ExpiredThrough:
+	case setkey.GetBidKey(sealed) <= progress.ExpiredThrough, m.store.IsAuctionExpired(setkey.GetBidKey(sealed)):
 		return AdmissionStatus{Verdict: VerdictExpired}
 	case sealed.Round <= progress.ClosedThrough:
 		return AdmissionStatus{Verdict: VerdictTooLate}

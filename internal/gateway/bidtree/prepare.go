@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -45,8 +46,9 @@ func (c *Cache) findPreparation(round network.Round) *preparation {
 	c.clearIfStateReplaced()
 	closed := c.log.GetProgress().ClosedThrough
 	// These were abandoned before their close.
-	maps.DeleteFunc(c.preparations, func(other network.Round, _ *preparation) bool { return other < closed })
-	if round <= closed || round > closed+preparedRoundCount {
+	maps.DeleteFunc(c.preparations, func(other network.Round, _ *preparation) bool { return setkey.GetRound(other) < closed })
+	// An auction has gathered its bids for weeks, so its callers start early.
+	if setkey.GetRound(round) <= closed || !setkey.IsAuction(round) && round > closed+preparedRoundCount {
 		return nil
 	}
 	if c.preparations[round] == nil {

@@ -64,6 +64,7 @@ func (m *SpaceMonitor) GetSpace() admission.Space {
 		IsLow:          m.config.Group.GetStatus().IsLowOnSpace,
 		BytesPerSecond: computeTraderByteRate(usage, m.config.Retention, gatewayCount),
 		LastRound:      computeLastRound(usage, max(firstScheduled, m.config.Log.GetProgress().ClosedThrough)),
+		HasFewFiles:    usage.CountFreeFiles()/2 < minOpenRoundCount,
 	}
 }
 

@@ -160,7 +160,7 @@ func (s *Service) ComputeValues(ctx context.Context, round network.Round, indexe
 func (s *Service) serveKeys(ctx context.Context, round network.Round, indexes []uint64, sequence uint32,
 	getShared func(*roundState) *roundKeys,
 ) (keys []byte, err error) {
-	priority := keypool.NewPriority(round, s.isLive(round), len(indexes), time.Now()).WithSequence(sequence)
+	priority := keypool.NewPriority(s.getOpeningRound(round), s.isLive(round), len(indexes), time.Now()).WithSequence(sequence)
 	err = s.useRound(ctx, round, func(ctx context.Context, state *roundState) error {
 		job := &keyJob{service: s, shared: getShared(state), batchSize: s.pool.GetTaskSize(len(indexes))}
 		if len(indexes) > 0 {

@@ -3,6 +3,8 @@
 // Opening reads the local replica of the bid log and writes nothing, so any
 // gateway can open any retained round, any number of times.
 //
+// A round may be the key of an auction's closing round; see package setkey.
+//
 // Invariants:
 //   - A stream that ends without an error has delivered every bid of its stripe once.
 //   - A request's memory is bounded whatever the size of the round. One that waits, or
@@ -25,6 +27,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -50,14 +53,17 @@ type Releases interface {
 
 // Config holds a Service's dependencies.
 type Config struct {
-	NetworkID   network.Hash
-	Period      time.Duration
-	Log         *bidlog.Log
-	Trees       *bidtree.Cache
-	Releases    Releases
-	FetchEntry  func(context.Context, network.Round) (*network.ScheduleEntry, error)
-	WorkerCount int
-	Logger      *slog.Logger
+	NetworkID network.Hash
+	Period    time.Duration
+	Log       *bidlog.Log
+	Trees     *bidtree.Cache
+	Releases  Releases
+	// LockReleases takes the number of an auction's lock as its round.
+	LockReleases Releases
+	Auctions     Auctions
+	FetchEntry   func(context.Context, network.Round) (*network.ScheduleEntry, error)
+	WorkerCount  int
+	Logger       *slog.Logger
 	// ReadCPUTime, if set, returns the CPU time of the process, so that pairings leave cores to a heavy intake.
 	ReadCPUTime func() time.Duration
 	// WaitFinal, if set, returns once the bid set of a closed round may be served.
@@ -126,7 +132,7 @@ func (s *Service) countRounds(duration time.Duration) network.Round {
 }
 
 func (s *Service) isLive(round network.Round) bool {
-	return round+s.countRounds(liveDuration) > s.Log.GetProgress().ClosedThrough
+	return s.getOpeningRound(round)+s.countRounds(liveDuration) > s.Log.GetProgress().ClosedThrough
 }
 
 // IsLive reports whether round is open or has just closed.
@@ -147,15 +153,15 @@ func (s *Service) readLog(ctx context.Context, round network.Round, read func() 
 func (s *Service) waitForBid(ctx context.Context, round network.Round, index uint64) error {
 	for pollCount := 0; ; pollCount++ {
 		// The close is read first: a count that is read after it is final.
-		progressed, isClosed := s.Log.WatchProgress(), s.Log.GetProgress().ClosedThrough >= round
+		progressed, isClosed := s.Log.WatchProgress(), s.Log.GetProgress().IsClosed(round)
 		bidCount, err := s.Log.ReadBidCount(round)
 		switch {
 		case err != nil || index < bidCount:
 			return err
 		case isClosed:
-			return fmt.Errorf("%w: index is %d, but round %d has %d bids", ErrNoSuchBid, index, round, bidCount)
+			return fmt.Errorf("%w: index is %d, but %s has %d bids", ErrNoSuchBid, index, setkey.Describe(round), bidCount)
 		case !wakeup.Wait(ctx, progressed, pollPolicy.GetDelay(pollCount)):
-			return fmt.Errorf("wait for bid %d of round %d: %w", index, round, ctx.Err())
+			return fmt.Errorf("wait for bid %d of %s: %w", index, setkey.Describe(round), ctx.Err())
 		}
 	}
 }

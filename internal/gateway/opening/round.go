@@ -11,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -103,7 +104,7 @@ func (s *Service) useRound(ctx context.Context, round network.Round, use func(co
 	defer context.AfterFunc(state.failed, func() { cancel(context.Cause(state.failed)) })()
 	err := use(ctx, state)
 	if err != nil && ctx.Err() != nil {
-		return fmt.Errorf("open round %d: %w", round, context.Cause(ctx))
+		return fmt.Errorf("open %s: %w", setkey.Describe(round), context.Cause(ctx))
 	}
 	return err
 }
@@ -120,7 +121,7 @@ func (s *Service) acquireRound(round network.Round) *roundState {
 		state.loadCount = s.Log.GetLoadCount()
 		state.failed, state.fail = context.WithCancelCause(context.Background())
 		s.removeRound(round)
-		if s.rounds[round] = state; round <= s.getLastFollowedRound() {
+		if s.rounds[round] = state; setkey.GetRound(round) <= s.getLastFollowedRound() {
 			wakeup.Signal(s.roundAdded)
 		}
 	}
@@ -170,7 +171,7 @@ func (s *Service) updateRounds(ctx context.Context, followers *sync.WaitGroup) {
 		switch {
 		case s.checkRound(state) != nil, state.requestCount == 0 && now.Sub(state.idleSince) >= idleTimeout:
 			s.removeRound(round)
-		case state.stopFollowing == nil && round <= lastFollowed:
+		case state.stopFollowing == nil && setkey.GetRound(round) <= lastFollowed:
 			var roundContext context.Context
 			roundContext, state.stopFollowing = context.WithCancel(ctx)
 			followers.Go(func() { s.followRound(roundContext, state) })
@@ -218,11 +219,11 @@ func (s *Service) followSize(ctx context.Context, state *roundState) error {
 			return err
 		}
 		state.updateStatus(func(status *Status) { status.BidCount, status.ByteCount = bidCount, byteCount })
-		if state.round <= closedThrough {
+		if setkey.GetRound(state.round) <= closedThrough {
 			return nil
 		}
 		interval := nearSizeInterval
-		if state.round > closedThrough+s.countRounds(liveDuration) {
+		if setkey.GetRound(state.round) > closedThrough+s.countRounds(liveDuration) {
 			// A close comes just before a trigger, which is no time to wake every later round.
 			progressed, interval = nil, farSizeInterval
 		}
@@ -233,22 +234,26 @@ func (s *Service) followSize(ctx context.Context, state *roundState) error {
 }
 
 func (s *Service) followRelease(ctx context.Context, state *roundState) error {
-	key, err := s.Releases.WaitKey(ctx, state.round)
+	source, err := s.waitKeySource(ctx, state.round)
+	if err != nil {
+		return err
+	}
+	key, err := source.WaitKey(ctx, source.round)
 	if err != nil {
 		return err
 	}
 	// The watchers come first: their own workers wait for the key, and the pairings here will take every core.
 	state.updateStatus(func(status *Status) { status.RoundKey = &key })
-	entry, err := s.FetchEntry(ctx, state.round)
+	target, err := source.fetchTarget()
 	if err != nil {
 		return err
 	}
-	opener, err := bid.NewOpener(bid.NewTarget(s.NetworkID, entry.Epoch, state.round), key)
+	opener, err := bid.NewOpener(target, key)
 	if err != nil {
 		return err
 	}
 	state.roundKey.Resolve(keypool.RoundKey{Key: key, Opener: opener})
-	release, err := s.Releases.WaitRelease(ctx, state.round)
+	release, err := source.WaitRelease(ctx, source.round)
 	if err == nil {
 		state.updateStatus(func(status *Status) { status.Release = &release })
 	}

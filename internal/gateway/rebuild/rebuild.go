@@ -17,17 +17,21 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Rebuilder implements replicaadmin.Rebuilder, Discarder and Salvager for a gateway.
@@ -39,6 +43,7 @@ type Rebuilder struct {
 	Store           *segment.Store
 	History         *repair.Repairer
 	Anchors         *anchoring.Service
+	Auctions        *auctions.Catalog
 	Witness         *witness.Client
 	Follower        *registrysync.Follower
 	Locks           *releaseseries.Locks
@@ -51,12 +56,12 @@ func (r *Rebuilder) FillStatus(status *tuvalov1.NodeStatus) {
 	status.IncompleteRounds = r.ReportRebuild().GetIncompleteRounds()
 	// Only a recovery asks the removed gateways, which may have these rounds.
 	if lost := r.History.GetLostRounds(); len(lost) > 0 && len(r.Group.ListRecoverySources()) == 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("no gateway has a whole copy of %d rounds between %d and %d; restore their "+
-			`files, or run "tuvalo admin recover --discard-lost-rounds" at this gateway`, lost.Count(), lost[0].First, lost.GetHighest()))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("no gateway has a whole copy of %s; restore their "+
+			`files, or run "tuvalo admin recover --discard-lost-rounds" at this gateway`, describeSets(lost)))
 	}
 }
 
-// PrepareRebuild marks every scheduled round for which the lost log may have
+// PrepareRebuild marks every scheduled round, and every set of an auction, for which the lost log may have
 // acknowledged a bid, and repeats the revocations and anchors that this replica lacks.
 func (r *Rebuilder) PrepareRebuild(
 	ctx context.Context, request *tuvalov1.RecoverGroupRequest, claimGeneration replicaadmin.ClaimFunc,
@@ -83,6 +88,7 @@ func (r *Rebuilder) PrepareRebuild(
 	if scheduled, err = r.fetchScheduledRange(ctx); err != nil {
 		return nil, err
 	}
+	auctionSets := r.fetchAuctionSets(ctx, scheduled.Last)
 	anchors := r.Anchors.FindLostAnchors(ctx, r.Survivor)
 	mark, err := r.newRecoveryMark()
 	if err != nil {
@@ -90,7 +96,7 @@ func (r *Rebuilder) PrepareRebuild(
 	}
 	loss := bidlog.Loss{
 		Generation: grant.Generation.Number, Mark: mark,
-		UncertainRounds:    grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.MismatchedRounds).Union(repaired.unverifiedProofs),
+		UncertainRounds:    grant.UncertainRounds.Intersect(auctionSets.Union(roundset.New(scheduled.First, scheduled.Last))).Union(anchors.MismatchedRounds).Union(repaired.unverifiedProofs),
 		Segments:           repaired.lost,
 		RevokedCredentials: slices.DeleteFunc(append(grant.ListRevokedCredentials(), bidlog.UnboundGrantsID), r.Log.IsCredentialRevoked),
 	}
@@ -131,6 +137,23 @@ func (r *Rebuilder) fetchScheduledRange(ctx context.Context) (roundset.Range, er
 	return roundset.Range{First: first, Last: last}, err
 }
 
+// auctionLogTimeout bounds how long the auction log delays a recovery. It may be unreadable while the keypers are down.
+const auctionLogTimeout = 2 * time.Second
+
+// fetchAuctionSets follows the claim, so it returns every set for which an earlier generation can have acknowledged a bid.
+// Without a current auction log, those are all keys that an auction can have by lastScheduled.
+func (r *Rebuilder) fetchAuctionSets(ctx context.Context, lastScheduled network.Round) roundset.Set {
+	ctx, cancel := context.WithTimeout(ctx, auctionLogTimeout)
+	defer cancel()
+	if err := r.Auctions.WaitCurrent(ctx); err != nil {
+		r.Logger.Warn("without the auction log, the recovery may also mark auctions that are created later", "error", err)
+		latest, _ := r.Follower.GetTrigger()
+		last := max(lastScheduled, latest.GetRound()) + network.Round(auction.MaxDuration/r.Follower.GetChain().Genesis.GetPeriod())
+		return setkey.SelectAuctions(setkey.AddAuctions(roundset.New(1, last)))
+	}
+	return r.Auctions.ListSets(roundset.New(1, setkey.MaxRound))
+}
+
 // DiscardLost implements replicaadmin.Discarder. While a round has no whole copy, no ID index can
 // become complete and no later round can be settled, although the group may have a leader.
 func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) error {
@@ -157,7 +180,7 @@ func (r *Rebuilder) newRecoveryMark() (bidlog.RecoveryMark, error) {
 
 // ReportRebuild implements replicaadmin.Rebuilder.
 func (r *Rebuilder) ReportRebuild() *tuvalov1.RecoverGroupResponse {
-	marked := convert.Map(r.Log.GetIncompleteRounds(), func(span roundset.Range) *tuvalov1.IncompleteRounds {
+	marked := convert.Map(setkey.SelectRounds(r.Log.GetIncompleteRounds()), func(span roundset.Range) *tuvalov1.IncompleteRounds {
 		return &tuvalov1.IncompleteRounds{FirstRound: uint64(span.First), LastRound: uint64(span.Last)}
 	})
 	return &tuvalov1.RecoverGroupResponse{IncompleteRounds: marked}

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
@@ -10,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/repair"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -44,8 +46,7 @@ func (r *Rebuilder) repairHistory(ctx context.Context, request *tuvalov1.Recover
 
 func (r *repairedHistory) checkNoLoss() error {
 	if rounds := r.lost.Bids.Union(r.lost.Archive); len(rounds) > 0 {
-		return fmt.Errorf("no reachable gateway has a whole copy of %d rounds between %d and %d; %w to give up their bids",
-			rounds.Count(), rounds[0].First, rounds.GetHighest(), replicaadmin.ErrDiscardRequired)
+		return fmt.Errorf("no reachable gateway has a whole copy of %s; %w to give up their bids", describeSets(rounds), replicaadmin.ErrDiscardRequired)
 	}
 	if rounds := r.unverifiedProofs; len(rounds) > 0 {
 		return fmt.Errorf("the proofs of %d rounds between %d and %d may get other signers; %w to mark those rounds, which keep their bids",
@@ -88,4 +89,17 @@ func (r *Rebuilder) fetchUnappliedAttestations(ctx context.Context, lost roundse
 func (r *Rebuilder) PrepareSalvage(ctx context.Context) (replication.StateSalvage, error) {
 	scheduled, err := r.fetchScheduledRange(ctx)
 	return bidlog.NewLegacySalvage(scheduled.Last), err
+}
+
+// describeSets takes keys of package setkey.
+func describeSets(keys roundset.Set) string {
+	var parts []string
+	auctionSets := setkey.SelectAuctions(keys)
+	if rounds := keys.Subtract(auctionSets); len(rounds) > 0 {
+		parts = append(parts, fmt.Sprintf("%d rounds between %d and %d", rounds.Count(), rounds[0].First, rounds.GetHighest()))
+	}
+	if len(auctionSets) > 0 {
+		parts = append(parts, fmt.Sprintf("%d bid sets of auctions, from %s on", auctionSets.Count(), setkey.Describe(auctionSets[0].First)))
+	}
+	return strings.Join(parts, " and ")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,14 +104,17 @@ func (s *Repairer) runPass(ctx context.Context, missing segment.Rounds, failed *
 }
 
 // iterateSpans yields, newest first, each archive segment that is missing or describes a missing round.
+// For the set of an auction that segment is empty, and only groups its key with the neighbouring ones.
 func iterateSpans(missing segment.Rounds) iter.Seq[segment.ID] {
 	return func(yield func(segment.ID) bool) {
-		for round := max(missing.Bids.GetHighest(), missing.Archive.GetHighest()); round > 0; {
-			archive := segment.GetArchiveID(round)
-			if (missing.Contains(archive) || len(missing.Bids.IntersectRange(archive.GetRounds())) > 0) && !yield(archive) {
-				return
+		previousFirst := roundset.MaxRound
+		for _, span := range slices.Backward(missing.Bids.Union(missing.Archive)) {
+			for round := min(span.Last, previousFirst-1); round >= span.First; round = previousFirst - 1 {
+				archive := segment.GetArchiveID(round)
+				if previousFirst = archive.Round; !yield(archive) {
+					return
+				}
 			}
-			round = archive.Round - 1
 		}
 	}
 }

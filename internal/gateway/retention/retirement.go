@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -58,7 +60,11 @@ func StartRetirementMonitor(runtime *node.Runtime, follower *registrysync.Follow
 			if lastBidRound <= progress.ExpiredThrough {
 				lastBidRound = 0
 			}
-			reported.Store(new(uint64(lastBidRound)))
+			if closingRound, err := m.findLastClosingRound(); err == nil {
+				reported.Store(new(uint64(max(lastBidRound, closingRound))))
+			} else {
+				reported.Store(nil)
+			}
 		}
 		return nil
 	})
@@ -73,4 +79,13 @@ func (m retirementMonitor) findLastBidRound(floor network.Round) network.Round {
 		}
 	}
 	return 0
+}
+
+// findLastClosingRound returns the highest closing round of an auction that has retained bids, or 0.
+func (m retirementMonitor) findLastClosingRound() (last network.Round, _ error) {
+	retained, err := m.log.ListRetainedAuctions()
+	for _, stored := range retained {
+		last = max(last, setkey.GetRound(slices.Max(stored.SetKeys)))
+	}
+	return last, err
 }

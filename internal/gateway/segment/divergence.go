@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -83,7 +84,7 @@ func (f *divergenceFile) addSegments(forkID uint64, commonThrough network.Round,
 func (s *Store) pruneDivergence() error {
 	next, hasChanged := s.divergence.get(), false
 	if bids := next.segments.Bids; len(bids) > 0 {
-		if view := s.getSegmentView(ID{}); view.Fork.ID == next.forkID && bids.GetHighest() <= view.ExpiredThrough {
+		if view := s.getSegmentView(ID{}); view.Fork.ID == next.forkID && setkey.SelectRounds(bids).GetHighest() <= view.ExpiredThrough {
 			next.segments.Bids, hasChanged = nil, true
 		}
 	}

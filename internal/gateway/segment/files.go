@@ -8,6 +8,7 @@ import (
 	"io"
 	"path"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,7 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/pack"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -37,7 +40,25 @@ func (k Kind) getSubdirectory() string {
 	return bidsDirectory
 }
 
-func formatRound(round network.Round) string { return fmt.Sprintf("%012d", round) }
+const auctionInfix = "-auction-"
+
+func formatRound(round network.Round) string {
+	if setkey.IsAuction(round) {
+		return fmt.Sprintf("%012d%s%d", setkey.GetRound(round), auctionInfix, setkey.GetNumber(round))
+	}
+	return fmt.Sprintf("%012d", round)
+}
+
+// parseRound reverses formatRound.
+func parseRound(name string) (network.Round, error) {
+	roundText, numberText, isAuction := strings.Cut(name, auctionInfix)
+	round, err := strconv.ParseUint(roundText, 10, 64)
+	if err != nil || !isAuction {
+		return network.Round(round), err
+	}
+	number, err := strconv.ParseUint(numberText, 10, 64)
+	return setkey.Make(auction.Number(number), network.Round(round)), err
+}
 
 func getFileName(root string, id ID) string {
 	return root + "/" + id.Kind.getSubdirectory() + "/" + formatRound(id.Round)
@@ -130,7 +151,7 @@ type segmentFile interface {
 // openFile fails with datadir.ErrNotFound if no byte of the segment is stored, as does measureSize.
 func (f *fileSet) openFile(id ID) (segmentFile, error) {
 	file, err := f.directory.FS.Open(f.directory.Join(f.getFileName(id)))
-	if id.Kind == KindBids && errors.Is(err, datadir.ErrNotFound) {
+	if id.holdsRound() && errors.Is(err, datadir.ErrNotFound) {
 		return f.packs.OpenRound(id.Round)
 	}
 	return file, err
@@ -145,7 +166,7 @@ func (f *fileSet) measureSize(id ID) (uint64, error) {
 	if err == nil {
 		return uint64(info.Size()), nil
 	}
-	if id.Kind == KindBids && errors.Is(err, datadir.ErrNotFound) {
+	if id.holdsRound() && errors.Is(err, datadir.ErrNotFound) {
 		if packed, err := f.packs.StatRound(id.Round); err != nil || packed.Size > 0 {
 			return packed.Size, err
 		}
@@ -155,7 +176,7 @@ func (f *fileSet) measureSize(id ID) (uint64, error) {
 
 // findFileName returns the name of the file that holds the segment, or that would.
 func (f *fileSet) findFileName(id ID) string {
-	if _, err := f.statOwnFile(id); id.Kind == KindBids && errors.Is(err, datadir.ErrNotFound) && f.directory.GetFormat() >= PackFormat {
+	if _, err := f.statOwnFile(id); id.holdsRound() && errors.Is(err, datadir.ErrNotFound) && f.directory.GetFormat() >= PackFormat {
 		return f.packs.GetPackName(id.Round)
 	}
 	return f.getFileName(id)
@@ -163,7 +184,7 @@ func (f *fileSet) findFileName(id ID) string {
 
 // mayHaveHiddenBytes reports whether a read error may hide bytes of the segment that read as holes or as its end.
 func (f *fileSet) mayHaveHiddenBytes(id ID) bool {
-	if id.Kind != KindBids {
+	if !id.holdsRound() {
 		return false
 	}
 	packed, err := f.packs.StatRound(id.Round)
@@ -172,7 +193,7 @@ func (f *fileSet) mayHaveHiddenBytes(id ID) bool {
 
 // isPacked reports whether the next write to the segment goes to a pack. It requires replacementMutex.
 func (f *fileSet) isPacked(id ID) (bool, error) {
-	if id.Kind != KindBids {
+	if !id.holdsRound() {
 		return false, nil
 	}
 	if _, err := f.statOwnFile(id); !errors.Is(err, datadir.ErrNotFound) {
@@ -246,8 +267,8 @@ func (f *fileSet) writeFile(id ID, offset uint64, data []byte, isStrict bool) (i
 func (f *fileSet) listRounds(subdirectory string) (rounds []network.Round, err error) {
 	names, err := f.directory.ListFiles(subdirectory)
 	for _, name := range names {
-		if round, err := strconv.ParseUint(name, 10, 64); err == nil {
-			rounds = append(rounds, network.Round(round))
+		if round, err := parseRound(name); err == nil {
+			rounds = append(rounds, round)
 		}
 	}
 	return rounds, err
@@ -309,7 +330,7 @@ func (f *fileSet) moveRound(id ID, subdirectory string) (readErr, writeErr error
 	if errors.Is(writeErr, datadir.ErrNotFound) {
 		readErr, writeErr = f.copyRound(id, subdirectory)
 	}
-	if writeErr == nil {
+	if writeErr == nil && id.holdsRound() {
 		writeErr = f.packs.DeleteRound(id.Round)
 	}
 	return readErr, f.recordFailure(id, writeErr)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -68,7 +69,7 @@ func (x *Index) load(view View) {
 	defer x.mutex.Unlock()
 	x.version++
 	x.indexed.skipTo(view)
-	x.indexed.Missing.Archive = nil
+	x.indexed.Missing = Rounds{Bids: setkey.SelectRounds(x.indexed.Missing.Bids)}
 	x.view, x.view.Extents = view, nil
 	wakeup.Signal(x.indexingDue)
 }

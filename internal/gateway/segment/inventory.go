@@ -17,13 +17,15 @@ type View struct {
 	Sequence uint64
 	// The bid sets and extents of the rounds up to SettledThrough are in the archive.
 	OpenedThrough, SettledThrough, ExpiredThrough network.Round
-	// Extents holds the archive segments and the unsettled rounds, unless they are empty.
+	// Extents holds the archive segments, the unsettled rounds and the retained sets of auctions, unless they are empty.
 	Extents map[ID]Extent
 	// Discarded holds the settled rounds that read as empty, whatever the archive says; see Store.Discard.
 	Discarded roundset.Set
 	// Incomplete holds the rounds that may lack acknowledged bids, which a disk of an earlier fork may still have.
 	Incomplete roundset.Set
-	Fork       Fork
+	// ExpiredAuctions holds the numbers of the auctions whose bids have expired.
+	ExpiredAuctions roundset.Set
+	Fork            Fork
 }
 
 // Rounds is a set of segments.

@@ -94,15 +94,15 @@ func (q quarantine) restoreRounds(names []string) error {
 	return nil
 }
 
-// removeRounds deletes the rounds up to through. Operators handle these directories, so an error does not stop it.
-func (q quarantine) removeRounds(through network.Round) {
+// removeRounds deletes the expired rounds. Operators handle these directories, so an error does not stop it.
+func (q quarantine) removeRounds(isExpired func(network.Round) bool) {
 	directory := q.files.directory
 	names, err := q.listDirectories("")
 	for _, name := range names {
 		rounds, listErr := q.files.listRounds(name)
 		err = cmp.Or(err, listErr)
 		for _, round := range rounds {
-			if round <= through {
+			if isExpired(round) {
 				err = cmp.Or(err, directory.FS.Remove(directory.Join(name, formatRound(round))))
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -61,8 +62,11 @@ func (s *Store) RemoveExpired(ctx context.Context) error {
 		marker.through = max(s.view.ExpiredThrough, s.knownExpiredThrough)
 	}
 	// This comes first, so that a write during the pass lowers it again.
-	removedThrough := s.files.raiseRemovedThrough(marker.through)
+	removedThrough, expiredAuctions := s.files.raiseRemovedThrough(marker.through), s.view.ExpiredAuctions
 	s.mutex.Unlock()
+	if s.remover.auctions.update(expiredAuctions, isFull) {
+		s.remover.listedAt = time.Time{} // Only a listing finds the files of an auction.
+	}
 	for _, name := range s.files.originals.take(s.needsNoOriginal) {
 		if err := s.directory.RemoveFile(name); err != nil {
 			return err
@@ -83,6 +87,7 @@ func (s *Store) needsNoOriginal(id ID) bool {
 type remover struct {
 	files      *fileSet
 	quarantine quarantine
+	auctions   removableAuctions
 	// listedAt is when it last listed the segments.
 	listedAt time.Time
 	// hasMarker is true once it has found or written the expiryMarker.
@@ -95,17 +100,18 @@ func (r *remover) removeRounds(ctx context.Context, removedThrough network.Round
 		// A failure must not prevent the removals that free the disk.
 		r.hasMarker = writeExpiryMarker(r.files, marker, isDiskFull) == nil
 	}
-	if marker.through > 0 && time.Since(r.listedAt) >= listingInterval {
-		r.quarantine.removeRounds(marker.through)
-	}
 	through := marker.through
+	isExpired := func(round network.Round) bool { return round <= through || isAuctionIn(r.auctions.numbers, round) }
+	if through > 0 && time.Since(r.listedAt) >= listingInterval {
+		r.quarantine.removeRounds(isExpired)
+	}
 	if through == 0 || through <= removedThrough+maxBlindRemovals && time.Since(r.listedAt) < listingInterval {
 		expired := roundset.New(removedThrough+1, through)
 		return errors.Join(r.files.packs.RemoveExpired(ctx, removedThrough+1, through), r.removeOwnFiles(ctx, expired))
 	}
 	r.listedAt = time.Now()
 	rounds, err := r.files.listRounds(r.files.getName(bidsDirectory))
-	expired := roundset.CollectRounds(rounds).Intersect(roundset.New(1, through))
+	expired := roundset.CollectRounds(slices.DeleteFunc(rounds, func(round network.Round) bool { return round == 0 || !isExpired(round) }))
 	return errors.Join(err, r.files.packs.RemoveAllExpired(ctx, through), r.removeOwnFiles(ctx, expired))
 }
 

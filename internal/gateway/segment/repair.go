@@ -92,6 +92,8 @@ func (s *Store) finishRepair(id ID, version uint64, empty roundset.Set, err erro
 	defer s.mutex.Unlock()
 	switch {
 	case s.view.checkRetained(id) != nil:
+		// No watermark takes an auction's set out of the inventory.
+		s.held.Missing.Bids = s.held.Missing.Bids.Subtract(roundset.Set{id.GetRounds()})
 		return true, nil
 	case err != nil:
 		return true, fmt.Errorf("repair %s: %w", id, err)

@@ -28,6 +28,7 @@
 //	history/bids/*.pack     the bids of up to 1,024 rounds (package pack); fetched from a peer
 //	history/pack-indexes/   where each round is in its pack; read from the pack again
 //	history/bids/ROUND      the bids of a round that started before PackFormat; fetched from a peer
+//	history/bids/*-auction-*  the bids of one closing round of an auction (auctions.go); fetched from a peer
 //	history/archive/ROUND   an archive segment; fetched from a peer
 //	history/bid-sets/ROUND  the bid set of a round whose settlement was salvaged; computed again, or fetched from a peer
 //	history/ids/            the ID index; rebuilt from the segments
@@ -49,6 +50,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -254,10 +256,12 @@ func (s *Store) markDamaged(id ID, cause error) error {
 }
 
 func (v *View) checkRetained(id ID) error {
-	if id.Kind == KindBids {
-		return CheckRetained(id.Round, v.ExpiredThrough)
+	if id.Kind != KindBids {
+		return nil
+	} else if isAuctionIn(v.ExpiredAuctions, id.Round) {
+		return fmt.Errorf("%s: %w", setkey.Describe(id.Round), ErrExpired)
 	}
-	return nil
+	return CheckRetained(id.Round, v.ExpiredThrough)
 }
 
 // CheckRetained fails with ErrExpired unless round is above expiredThrough.

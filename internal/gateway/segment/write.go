@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -35,14 +36,14 @@ func (s *Store) AppendBid(sealed *bid.Sealed, coordinate []byte, receivedAt time
 	if receivedAt.Unix() >= 0 {
 		prefix = binary.BigEndian.AppendUint64(prefix, receiptTimeFlag|uint64(receivedAt.UnixNano()))
 	}
-	return s.appendPayload(GetBidsID(sealed.Round), prefix, sealed.Bytes(), sealed.ComputeHash(), key)
+	return s.appendPayload(GetBidsID(setkey.GetBidKey(sealed)), prefix, sealed.Bytes(), sealed.ComputeHash(), key)
 }
 
 func (s *Store) appendPayload(id ID, prefix, body []byte, hash network.Hash, key idindex.Key) (uint64, error) {
 	s.mutex.Lock()
 	extent := s.view.Extents[id]
 	mustWrite := s.buffers.appendRecord(id, extent.Size, prefix, body)
-	if id.Kind == KindBids {
+	if id.holdsRound() {
 		s.index.addBid(key, idindex.Location{Round: id.Round, Offset: extent.Size})
 	}
 	s.view.Sequence++
@@ -60,7 +61,7 @@ func (s *Store) appendPayload(id ID, prefix, body []byte, hash network.Hash, key
 
 // writeRange writes data to a segment, unless that has expired and the write would wait for space.
 func (s *Store) writeRange(id ID, offset uint64, data []byte) error {
-	if id.Kind == KindBids && id.Round <= s.GetExpiredThrough() && s.directory.IsFull() {
+	if id.Kind == KindBids && (id.Round <= s.GetExpiredThrough() || s.IsAuctionExpired(id.Round)) && s.directory.IsFull() {
 		return nil
 	}
 	return s.files.writeRange(id, offset, data)

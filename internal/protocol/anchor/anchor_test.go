@@ -81,7 +81,7 @@ func (r *registry) collectAnchor(t *testing.T, offer proof.SignedBidSet, indexes
 		require.ErrorContains(t, collector.AddCountersignature(roster.Registries[0].Identity, signed), "invalid countersignature")
 	}
 	for _, index := range indexes {
-		if signed, err := r.countersigners[index].Countersign(r.Chain, roster, offer, r.readClocks(index)); err == nil {
+		if signed, err := r.countersigners[index].Countersign(r.Chain, roster, network.Hash{}, offer, r.readClocks(index)); err == nil {
 			require.NoError(t, collector.AddCountersignature(roster.Registries[index].Identity, signed))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // sampleClocks gives node 0 a sample of each node whose clock is off by offsets[node], and returns its own reading.
@@ -20,7 +21,7 @@ func (r *registry) sampleClocks(offsets ...time.Duration) trigger.Reading {
 }
 
 func (r *registry) offerToFirstNode(now trigger.Reading) error {
-	_, err := r.countersigners[0].Countersign(r.Chain, &r.Genesis.Roster, r.signOffer(), now)
+	_, err := r.countersigners[0].Countersign(r.Chain, &r.Genesis.Roster, network.Hash{}, r.signOffer(), now)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -26,13 +27,21 @@ func (d Decision) GetStatusOf(root proof.BidRoot) proof.AnchorStatus {
 	return d.GetStatus()
 }
 
+// GetSignedForm returns the decision as a client verifies it; see setkey.GetSignedForm.
+func (d Decision) GetSignedForm() Decision {
+	if d.Anchor != nil {
+		d.Anchor = &proof.Anchor{BidSet: setkey.GetSignedForm(d.Anchor.BidSet), Signatures: d.Anchor.Signatures}
+	}
+	return d
+}
+
 // IsFinal reports whether the round is anchored or unanchored.
 func (d Decision) IsFinal() bool { return d.GetStatus() != proof.Undecided }
 
 // Collector assembles the Decision of one round. It keeps one countersignature and one denial per
 // registry node, so a liar can neither displace a correct node nor use up memory.
 type Collector struct {
-	networkID network.Hash
+	signingID network.Hash
 	roster    *network.Roster
 	// received is indexed by the roster's registry nodes.
 	received []*Countersignature
@@ -41,9 +50,9 @@ type Collector struct {
 	denials proof.Denials
 }
 
-// NewCollector returns the collector of a round whose epoch record names roster.
-func NewCollector(networkID network.Hash, roster *network.Roster) *Collector {
-	return &Collector{networkID: networkID, roster: roster, received: make([]*Countersignature, len(roster.Registries))}
+// NewCollector returns the collector of a round whose epoch record names roster. signingID is that of setkey.FindSigningID.
+func NewCollector(signingID network.Hash, roster *network.Roster) *Collector {
+	return &Collector{signingID: signingID, roster: roster, received: make([]*Countersignature, len(roster.Registries))}
 }
 
 // GetAnchor returns the verified anchor, or nil while it is incomplete.
@@ -64,7 +73,7 @@ func (c *Collector) AddCountersignature(node network.Identity, signed Countersig
 		return nil
 	}
 	candidate := &proof.Anchor{BidSet: signed.Offer.BidSet}
-	if !node.Verify(candidate.ComputeAnchorDigest(c.networkID), signed.Signature) {
+	if !node.Verify(setkey.GetSignedForm(candidate.BidSet).ComputeAnchorDigest(c.signingID), signed.Signature) {
 		return fmt.Errorf("round %d: invalid countersignature of %s", candidate.Round, c.roster.Registries[index].Name)
 	}
 	c.received[index] = &signed
@@ -86,7 +95,7 @@ func (c *Collector) AddDenial(node network.Identity, denial Denial) error {
 	if !isMember || isKnown || c.GetDecision().IsFinal() {
 		return nil
 	}
-	if !node.Verify(proof.ComputeDenialDigest(c.networkID, denial.Round), denial.Signature) {
+	if !node.Verify(proof.ComputeDenialDigest(c.signingID, setkey.GetRound(denial.Round)), denial.Signature) {
 		return fmt.Errorf("round %d: invalid denial of %s", denial.Round, c.roster.Registries[index].Name)
 	}
 	c.denials = slices.Insert(c.denials, position, network.Vote{Index: uint16(index), Signature: denial.Signature})

@@ -5,6 +5,8 @@
 // set to the Countersigner of each registry node, and a Collector turns their answers into an anchor.
 // A node that has countersigned no set of a round by its trigger denies the round, and enough denials rule an anchor out.
 //
+// A closing round of an auction is decided in the same way. Its messages have its key of package setkey as their round.
+//
 // Invariants, which hold while the registry nodes that lie or have a wrong clock are together a minority:
 //   - A correct registry node countersigns at most one bid set per market name and round, also across restarts.
 //   - It does so only before the round's trigger time.
@@ -35,6 +37,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -67,57 +70,64 @@ type Countersigner struct {
 	key    ed25519.PrivateKey
 	ticker *trigger.Ticker
 	// recent holds the countersignatures of the rounds above finished.Last.
-	recent map[auction]Countersignature
+	recent map[marketSet]Countersignature
 	// finished holds the rounds that FinishRounds has decided, all of which only this process can have signed.
 	finished roundset.Range
 	// startedBy is an upper bound of the true time of the start, or zero until FinishRounds has found one.
 	startedBy time.Time
 }
 
-// auction has the market's name, not its ID. A verifier may select a market by name, and must
+// marketSet has the market's name, not its ID. A verifier may select a market by name, and must
 // not meet two anchors of one round even if the name was reused just before that round.
-type auction struct {
+type marketSet struct {
 	market string
 	round  network.Round
 }
 
 // NewCountersigner returns the countersigner of a starting node. ticker supplies the clock samples.
 func NewCountersigner(key ed25519.PrivateKey, ticker *trigger.Ticker) *Countersigner {
-	return &Countersigner{key: key, ticker: ticker, recent: map[auction]Countersignature{}, finished: roundset.Range{First: roundset.MaxRound}}
+	return &Countersigner{key: key, ticker: ticker, recent: map[marketSet]Countersignature{}, finished: roundset.Range{First: roundset.MaxRound}}
 }
 
 // Countersign countersigns offer or says why not. roster is that of the epoch record of the offer's round.
-func (c *Countersigner) Countersign(chain *network.Chain, roster *network.Roster, offer proof.SignedBidSet, now trigger.Reading) (Countersignature, error) {
+// identity counts only for the set of an auction, which must be one of the market of the offer's gateway.
+func (c *Countersigner) Countersign(chain *network.Chain, roster *network.Roster, identity network.Hash, offer proof.SignedBidSet, now trigger.Reading,
+) (Countersignature, error) {
 	marketID, _ := chain.FindGatewayMarket(offer.Gateway)
 	chain = chain.SelectMarketID(marketID)
-	market := chain.GetMarketName()
-	earlier, isSigned := c.recent[auction{market, offer.Round}]
+	market, signedOffer := chain.GetMarketName(), offer
+	signedOffer.BidSet = setkey.GetSignedForm(offer.BidSet)
+	earlier, isSigned := c.recent[marketSet{market, offer.Round}]
 	if isSigned && earlier.Offer.BidSet == offer.BidSet {
 		return Countersignature{}, ErrRepeated
 	} else if isSigned {
 		return Countersignature{}, fmt.Errorf("gateway %s has offered another bid set", earlier.Offer.Gateway)
 	}
 	// The node's own tick may have completed a trigger, whatever the clocks say now.
-	if ticked := max(c.ticker.GetTickedRound(), c.finished.Last); offer.Round <= ticked {
+	if ticked := max(c.ticker.GetTickedRound(), c.finished.Last); signedOffer.Round <= ticked {
 		return Countersignature{}, fmt.Errorf("the node has ticked round %d", ticked)
 	}
-	if err := c.checkTime(roster, chain.Genesis.GetTriggerTime(offer.Round), now); err != nil {
+	if err := c.checkTime(roster, chain.Genesis.GetTriggerTime(signedOffer.Round), now); err != nil {
 		return Countersignature{}, err
 	}
 	if !IsVoter(chain, offer.Gateway) {
 		return Countersignature{}, fmt.Errorf("signer %s is not a voting gateway of the latest roster", offer.Gateway)
 	}
-	if err := offer.Verify(chain); err != nil {
+	if setkey.IsAuction(offer.Round) {
+		chain = chain.SelectAuction(identity)
+	}
+	if err := signedOffer.Verify(chain); err != nil {
 		return Countersignature{}, err
 	}
-	signed := Countersignature{Offer: offer, Signature: network.Sign(c.key, offer.ComputeAnchorDigest(chain.MarketID))}
-	c.recent[auction{market, offer.Round}] = signed
+	signed := Countersignature{Offer: offer, Signature: network.Sign(c.key, signedOffer.ComputeAnchorDigest(chain.MarketID))}
+	c.recent[marketSet{market, offer.Round}] = signed
 	return signed, nil
 }
 
 // FinishRounds ends the signing of the rounds up to triggered, whose trigger the node has verified. It returns, by
 // market ID, the rounds since the previous call that the node denies. These exclude every round that was due within
 // Abstention of the node's start, because an earlier process may have signed that, whatever the disk holds.
+// It returns no set of an auction, because the node may not know of each yet. Those are denied when a gateway asks.
 func (c *Countersigner) FinishRounds(chain *network.Chain, triggered network.Round, now trigger.Reading) map[network.Hash]roundset.Set {
 	if triggered <= c.finished.Last {
 		return nil
@@ -136,7 +146,7 @@ func (c *Countersigner) FinishRounds(chain *network.Chain, triggered network.Rou
 		denied[market.ComputeID(chain.ID)] = roundset.New(max(c.finished.First, c.finished.Last+1), triggered)
 	}
 	for key, signed := range c.recent {
-		if key.round <= triggered {
+		if setkey.GetRound(key.round) <= triggered {
 			marketID, _ := chain.FindGatewayMarket(signed.Offer.Gateway)
 			denied[marketID] = denied[marketID].Subtract(roundset.New(key.round, key.round))
 			delete(c.recent, key)

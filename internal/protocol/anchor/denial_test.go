@@ -21,7 +21,7 @@ func TestNodeDeniesExactlyTheRoundsThatItHasNotSigned(t *testing.T) {
 	require.Empty(t, r.finishRounds(0, round+1))
 
 	require.True(t, r.finishRounds(1, round)[r.Chain.ID].Contains(round))
-	_, err := r.countersigners[1].Countersign(r.Chain, &r.Genesis.Roster, r.signOffer(), r.readClocks(1))
+	_, err := r.countersigners[1].Countersign(r.Chain, &r.Genesis.Roster, network.Hash{}, r.signOffer(), r.readClocks(1))
 	require.Error(t, err, "the node has denied the round")
 }
 

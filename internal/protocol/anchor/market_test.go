@@ -22,7 +22,7 @@ func TestEachMarketNameGetsOneCountersignaturePerRound(t *testing.T) {
 		set := proof.ComputeBidSet(round, []network.Hash{{bidHash}})
 		offer := proof.SignBidSet(set, gateway.Key, marketID, r.Chain.GetLatestRoster().Version)
 		now := trigger.Reading{Wall: r.now, Uptime: r.now.Sub(r.startedAt[0])}
-		signed, err := countersigner.Countersign(r.Chain, &r.Genesis.Roster, offer, now)
+		signed, err := countersigner.Countersign(r.Chain, &r.Genesis.Roster, network.Hash{}, offer, now)
 		require.Equal(t, err == nil, r.nodes[0].Member.Identity.Verify(set.ComputeAnchorDigest(marketID), signed.Signature))
 		return err
 	}

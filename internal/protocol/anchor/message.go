@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -33,8 +34,8 @@ type Denial struct {
 }
 
 // SignDenial returns the denial of the node with key. Package anchor says when a node may deny a round.
-func SignDenial(key ed25519.PrivateKey, marketID network.Hash, round network.Round) Denial {
-	return Denial{round, network.Sign(key, proof.ComputeDenialDigest(marketID, round))}
+func SignDenial(key ed25519.PrivateKey, signingID network.Hash, round network.Round) Denial {
+	return Denial{round, network.Sign(key, proof.ComputeDenialDigest(signingID, setkey.GetRound(round)))}
 }
 
 // Message is a gateway's offer or what a registry node sends. Each has a fixed size.

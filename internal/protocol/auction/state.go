@@ -22,10 +22,11 @@ type State struct {
 	hash    network.Hash
 	keyring keyring
 	// auctions and locks are indexed by their numbers minus one.
-	auctions []*Auction
-	locks    []*Lock
-	numbers  map[qualifiedName]Number
-	sharings []*network.VerifiedEpoch
+	auctions   []*Auction
+	locks      []*Lock
+	numbers    map[qualifiedName]Number
+	identities map[network.Hash]Number
+	sharings   []*network.VerifiedEpoch
 	// pending is in the order of compareOpenings, which is that of the future locks.
 	pending     []*Auction
 	eventCounts map[event]int
@@ -60,6 +61,11 @@ func getNumbered[T any](items []*T, number uint64) *T {
 // FindAuction returns nil if the market has never used name.
 func (s *State) FindAuction(marketID network.Hash, name string) *Auction {
 	return s.GetAuction(s.numbers[qualifiedName{marketID, name}])
+}
+
+// FindIdentity returns nil if no auction has identity.
+func (s *State) FindIdentity(identity network.Hash) *Auction {
+	return s.GetAuction(s.identities[identity])
 }
 
 // ListAuctions yields the auctions of all markets whose numbers are above after, in that order.
@@ -123,7 +129,7 @@ func (s *State) Apply(chain *network.Chain, certificate *Certificate) error {
 		return certificate.wrapError(err)
 	}
 	if s.numbers == nil {
-		s.numbers, s.eventCounts = map[qualifiedName]Number{}, map[event]int{}
+		s.numbers, s.identities, s.eventCounts = map[qualifiedName]Number{}, map[network.Hash]Number{}, map[event]int{}
 	}
 	s.head, s.hash, s.keyring = certificate.Header, certificate.ComputeHash(chain.ID), draft.keyring
 	s.keyring.finishHandover()
@@ -144,6 +150,7 @@ func (s *State) Apply(chain *network.Chain, certificate *Certificate) error {
 func (s *State) storeAuction(next *Auction) {
 	if current := s.GetAuction(next.Number); current == nil {
 		s.auctions, s.numbers[qualifiedName{next.MarketID, next.Name}] = append(s.auctions, next), next.Number
+		s.identities[next.Identity] = next.Number
 	} else if index, found := slices.BinarySearchFunc(s.pending, current, compareOpenings); found {
 		s.pending = slices.Delete(s.pending, index, index+1)
 	}

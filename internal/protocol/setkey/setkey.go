@@ -32,6 +32,7 @@ const (
 
 	numberBits      = 20
 	firstAuctionKey = MaxRound + 1
+	lastAuctionKey  = firstAuctionKey + MaxRound<<numberBits + network.Round(MaxNumber)
 )
 
 // Make returns the key of an auction's closing round. Neither argument may exceed its maximum.
@@ -54,7 +55,7 @@ func GetBidKey(sealed *bid.Sealed) network.Round {
 }
 
 // IsAuction reports whether key is that of an auction's closing round.
-func IsAuction(key network.Round) bool { return key >= firstAuctionKey }
+func IsAuction(key network.Round) bool { return key >= firstAuctionKey && key <= lastAuctionKey }
 
 // GetRound returns the round at whose cutoff the set closes.
 func GetRound(key network.Round) network.Round {
@@ -93,7 +94,7 @@ func SelectRounds(keys roundset.Set) roundset.Set {
 
 // SelectAuctions returns the auctions' keys among keys.
 func SelectAuctions(keys roundset.Set) roundset.Set {
-	return keys.IntersectRange(roundset.Range{First: firstAuctionKey, Last: roundset.MaxRound})
+	return keys.IntersectRange(roundset.Range{First: firstAuctionKey, Last: lastAuctionKey})
 }
 
 // AddAuctions returns keys with every key that an auction can have for one of the rounds among them.
@@ -112,4 +113,17 @@ func FindAuction(state *auction.State, marketID network.Hash, key network.Round)
 		return nil
 	}
 	return found
+}
+
+// FindSigningID returns what the signatures on a set of marketID have as their market ID: that itself, or the identity of the
+// set's auction. view is that of the node's auction log, and is not called for a round.
+func FindSigningID(view func(func(*auction.State)), marketID network.Hash, key network.Round) (network.Hash, error) {
+	if !IsAuction(key) {
+		return marketID, nil
+	}
+	var found *auction.Auction
+	if view(func(state *auction.State) { found = FindAuction(state, marketID, key) }); found == nil {
+		return network.Hash{}, fmt.Errorf("%s: %w in this node's log", Describe(key), auction.ErrUnknown)
+	}
+	return found.Identity, nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -101,7 +102,7 @@ func (f *segmentFiles) startRecording(round network.Round) {
 func (f *segmentFiles) isRecorded(marketID network.Hash, round network.Round) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.manifest.FirstRound != 0 && round >= f.manifest.FirstRound && !f.manifest.LostRounds[marketID].Contains(round)
+	return f.manifest.FirstRound != 0 && setkey.GetRound(round) >= f.manifest.FirstRound && !f.manifest.LostRounds[marketID].Contains(round)
 }
 
 func (f *segmentFiles) markLost(marketID network.Hash, rounds roundset.Set) {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/framelog"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -243,7 +244,7 @@ func (s *Store) Read(ctx context.Context, marketID network.Hash, rounds ...netwo
 	s.mutex.Unlock()
 	for index, round := range rounds {
 		entry := &entries[index]
-		if round >= firstInMemory {
+		if setkey.GetRound(round) >= firstInMemory {
 			entry.IsRecorded = true
 		} else if stored, err := s.segments.readSegment(ctx, getSegmentKey(marketID, round)); err == nil {
 			for _, copied := range stored.copies[round] {
@@ -317,7 +318,7 @@ func (s *Store) evictRounds(firstKept network.Round, includesUnflushed bool) {
 	defer s.mutex.Unlock()
 	s.firstKeptRound = max(s.firstKeptRound, firstKept)
 	for marketID, table := range s.markets {
-		evicted := roundset.New(1, firstKept-1)
+		evicted := setkey.AddAuctions(roundset.New(1, firstKept-1))
 		if includesUnflushed {
 			s.segments.markLost(marketID, table.unflushed.Intersect(evicted))
 			table.unflushed = table.unflushed.Subtract(evicted)

@@ -69,7 +69,7 @@ func (n *node) offerBidSet(set proof.BidSet, servers []*node) {
 			if entry == nil || server.countersignsAnything {
 				return
 			}
-			if signed, err := server.registry.countersigner.Countersign(server.view.chain, entry.Epoch.Roster, offer, server.registry.readClocks()); err == nil {
+			if signed, err := server.registry.countersigner.Countersign(server.view.chain, entry.Epoch.Roster, network.Hash{}, offer, server.registry.readClocks()); err == nil {
 				n.checker.checkCountersignature(server, entry.Epoch.Roster, n.checker.findSignedMarket(server, signed), set)
 			}
 		})

@@ -22,13 +22,11 @@ const (
 	ScopeReadBids          Scope = "read-bids"
 	ScopeManageTraders     Scope = "manage-traders"
 	ScopeRevokeCredentials Scope = "revoke-credentials"
+	ScopeManageAuctions    Scope = "manage-auctions"
 )
 
-// ScopeManageAuctions lets a key sign the commands of package auction. No server takes those yet, so it cannot be issued.
-const ScopeManageAuctions Scope = "manage-auctions"
-
 // Scopes lists every scope that can be issued.
-var Scopes = []Scope{ScopeReadBids, ScopeManageTraders, ScopeRevokeCredentials}
+var Scopes = []Scope{ScopeReadBids, ScopeManageTraders, ScopeRevokeCredentials, ScopeManageAuctions}
 
 const (
 	// MaxRootTokenLifetime is short because only a rotation of the root key revokes such a token.
@@ -72,11 +70,11 @@ func (g Grant) IsRoot() bool { return g.ID == ID(g.Issuer) }
 // Allows reports whether the holder may make the calls of scope.
 func (g Grant) Allows(scope Scope) bool { return g.IsRoot() || slices.Contains(g.Scopes, scope) }
 
-func (g Grant) validate(knownScopes []Scope) error {
+func (g Grant) validate() error {
 	switch {
 	case !namePattern.MatchString(g.Name) || strings.EqualFold(g.Name, RootName):
 		return fmt.Errorf("name %.80q must match %s and must not be %q", g.Name, namePattern, RootName)
-	case len(g.Scopes) == 0 || slices.ContainsFunc(g.Scopes, func(scope Scope) bool { return !slices.Contains(knownScopes, scope) }):
+	case len(g.Scopes) == 0 || slices.ContainsFunc(g.Scopes, func(scope Scope) bool { return !slices.Contains(Scopes, scope) }):
 		return fmt.Errorf("scopes are %.80q, expected one or more of %q", g.Scopes, Scopes)
 	}
 	return nil
@@ -112,7 +110,7 @@ func (c *grantClaims) readGrant() (Grant, error) {
 		(*network.Identity)(&grant.ID).UnmarshalText([]byte(c.Subject)),
 		grant.Issuer.UnmarshalText([]byte(c.Issuer)),
 		grant.MarketID.UnmarshalText([]byte(strings.TrimPrefix(c.Audience[0], grantAudiencePrefix))),
-		grant.validate(append(slices.Clip(Scopes), ScopeManageAuctions)),
+		grant.validate(),
 	)
 	if err == nil && grant.IsRoot() {
 		err = errors.New("the grant's subject is its issuer")
@@ -166,6 +164,8 @@ type Bearer struct {
 	Grant
 	// TokenExpiresAt does not include MaxClockSkew, and is not after a delegate's ExpiresAt.
 	TokenExpiresAt time.Time
+	// SignedGrant is that of the signer's Credential.
+	SignedGrant string `json:"-"`
 }
 
 // Authenticate checks a bearer token at gateway and returns what its signer may do. The caller checks for a revocation.
@@ -186,13 +186,13 @@ func Authenticate(
 		if expiry.After(grant.ExpiresAt) {
 			expiry = grant.ExpiresAt
 		}
-		return Bearer{grant, expiry}, err
+		return Bearer{grant, expiry, signedGrant}, err
 	}
 	expiry, err := verifyToken(bearer, root, marketID, gateway, now)
 	if err == nil && expiry.After(now.Add(MaxRootTokenLifetime+MaxClockSkew)) {
 		err = fmt.Errorf("%w: this one expires at %s", ErrRootTokenTooLong, describeExpiry(expiry, now))
 	}
-	return Bearer{Grant{Name: RootName, ID: ID(root), Issuer: root}, expiry}, err
+	return Bearer{Grant{Name: RootName, ID: ID(root), Issuer: root}, expiry, ""}, err
 }
 
 // ReadClaimedGrant returns the unverified name and ID in a bearer token, for the log of a refusal.
@@ -238,7 +238,7 @@ func ValidateTerms(name string, lifetime time.Duration, scopes []Scope) error {
 	if lifetime < time.Second || lifetime > MaxGrantLifetime {
 		return fmt.Errorf("lifetime is %s, expected 1s to %s", lifetime, MaxGrantLifetime)
 	}
-	return Grant{Name: name, Scopes: scopes}.validate(Scopes)
+	return Grant{Name: name, Scopes: scopes}.validate()
 }
 
 // Issue is IssueForGeneration without a generation.

@@ -42,7 +42,7 @@ const (
 
 // AnchorServiceClient is a client for the tuvalo.v1.AnchorService service.
 type AnchorServiceClient interface {
-	// A node answers about the rounds of the last 70 minutes.
+	// A node answers about the rounds of the last 70 minutes, and about every closing round of an auction.
 	GetCountersignature(context.Context, *connect.Request[v1.GetCountersignatureRequest]) (*connect.Response[v1.GetCountersignatureResponse], error)
 }
 
@@ -79,7 +79,7 @@ func (c *anchorServiceClient) GetCountersignature(ctx context.Context, req *conn
 
 // AnchorServiceHandler is an implementation of the tuvalo.v1.AnchorService service.
 type AnchorServiceHandler interface {
-	// A node answers about the rounds of the last 70 minutes.
+	// A node answers about the rounds of the last 70 minutes, and about every closing round of an auction.
 	GetCountersignature(context.Context, *connect.Request[v1.GetCountersignatureRequest]) (*connect.Response[v1.GetCountersignatureResponse], error)
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
@@ -210,6 +212,19 @@ func (c *Cluster) NewSealer(round network.Round) *bid.Sealer {
 	sealer, err := bid.NewSealer(bid.NewTarget(c.Chain.ID, c.GetEntry(round).Epoch, round))
 	require.NoError(c.t, err)
 	return sealer
+}
+
+// NewAuctionSealer returns a sealer for one closing round of an auction, whose identity is GetAuctionIdentity(number).
+func (c *Cluster) NewAuctionSealer(number auction.Number, closingRound network.Round) *bid.Sealer {
+	publicKey := c.GetEpoch(1).Verified.Record.PublicKey
+	sealer, err := bid.NewSealer(bid.NewAuctionTarget(c.Chain.ID, uint64(number), GetAuctionIdentity(number), publicKey, closingRound))
+	require.NoError(c.t, err)
+	return sealer
+}
+
+// GetAuctionIdentity returns an identity that only the auction with number has.
+func GetAuctionIdentity(number auction.Number) network.Hash {
+	return sha256.Sum256(fmt.Append(nil, "auction ", number))
 }
 
 // Seal seals payload as a bid that is ready for Log.Submit.

@@ -80,7 +80,7 @@ export const GetCountersignatureResponseSchema: GenMessage<GetCountersignatureRe
  */
 export const AnchorService: GenService<{
   /**
-   * A node answers about the rounds of the last 70 minutes.
+   * A node answers about the rounds of the last 70 minutes, and about every closing round of an auction.
    *
    * @generated from rpc tuvalo.v1.AnchorService.GetCountersignature
    */

@@ -92,7 +92,7 @@ export type NodeStatus = Message<"tuvalo.v1.NodeStatus"> & {
   marketId: Uint8Array;
 
   /**
-   * Gateways of a retiring market: the highest round that holds retained bids, or 0.
+   * Gateways of a retiring market: the highest round or closing round that holds retained bids, or 0.
    *
    * @generated from field: optional uint64 last_bid_round = 52;
    */

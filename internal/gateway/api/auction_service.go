@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxResponseAuctions bounds a page of ListAuctions to about 200 kB.
+const maxResponseAuctions = 256
+
+// auctionRefusals has the causes for which a command is refused. Any other error leaves its outcome unknown.
+var auctionRefusals = []struct {
+	cause  error
+	reason tuvalov1.AuctionRefusalReason
+}{
+	{auction.ErrMalformed, tuvalov1.AuctionRefusalReason_AUCTION_REFUSAL_REASON_MALFORMED},
+	{auction.ErrUnauthorized, tuvalov1.AuctionRefusalReason_AUCTION_REFUSAL_REASON_UNAUTHORIZED},
+	{auction.ErrUnknown, tuvalov1.AuctionRefusalReason_AUCTION_REFUSAL_REASON_UNKNOWN_AUCTION},
+	{auction.ErrConflict, tuvalov1.AuctionRefusalReason_AUCTION_REFUSAL_REASON_CONFLICT},
+	{auction.ErrTooLate, tuvalov1.AuctionRefusalReason_AUCTION_REFUSAL_REASON_TOO_LATE},
+	{auction.ErrAgainstTerms, tuvalov1.AuctionRefusalReason_AUCTION_REFUSAL_REASON_AGAINST_TERMS},
+	{auction.ErrLimit, tuvalov1.AuctionRefusalReason_AUCTION_REFUSAL_REASON_LIMIT},
+}
+
+var auctionStatuses = map[auction.Status]tuvalov1.AuctionStatus{
+	auction.StatusScheduled: tuvalov1.AuctionStatus_AUCTION_STATUS_SCHEDULED,
+	auction.StatusHalted:    tuvalov1.AuctionStatus_AUCTION_STATUS_HALTED,
+	auction.StatusCancelled: tuvalov1.AuctionStatus_AUCTION_STATUS_CANCELLED,
+	auction.StatusLocked:    tuvalov1.AuctionStatus_AUCTION_STATUS_LOCKED,
+}
+
+// auctionService serves the auction log. Only GetAuction and ListAuctions are served without requireToken.
+type auctionService struct {
+	log     *auctionlog.Log
+	rounds  roundChecker
+	barrier *consistency.Barrier
+}
+
+func (s *auctionService) SubmitAuctionCommand(ctx context.Context, request *connect.Request[tuvalov1.SubmitAuctionCommandRequest],
+) (*connect.Response[tuvalov1.SubmitAuctionCommandResponse], error) {
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.SubmitAuctionCommandResponse, error) {
+		excerpts, err := s.submitCommand(ctx, request.Msg.GetCommand())
+		for _, refusal := range auctionRefusals {
+			if errors.Is(err, refusal.cause) {
+				return &tuvalov1.SubmitAuctionCommandResponse{Refusal: &tuvalov1.AuctionRefusal{Reason: refusal.reason, Message: err.Error()}}, nil
+			}
+		}
+		return &tuvalov1.SubmitAuctionCommandResponse{Excerpts: convert.Map(excerpts, (*auction.Certificate).Encode)}, err
+	})
+}
+
+func (s *auctionService) submitCommand(ctx context.Context, encoded []byte) ([]*auction.Certificate, error) {
+	command, err := auction.ParseCommand(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if chain := s.rounds.follower.GetChain(); command.MarketID != chain.MarketID {
+		return nil, fmt.Errorf("%w: the command is for market %s, but this gateway serves %s", auction.ErrUnauthorized, command.MarketID, chain.MarketID)
+	}
+	// callGuard has checked that the caller's credential is not revoked, which the keypers cannot know of the signer's.
+	if source := getCaller(ctx); command.SignedGrant != source.SignedGrant {
+		return nil, fmt.Errorf("%w: the command is not signed by credential %q, which has sent it", auction.ErrUnauthorized, source.Name)
+	}
+	return s.log.Submit(ctx, command)
+}
+
+func (s *auctionService) GetAuction(ctx context.Context, request *connect.Request[tuvalov1.GetAuctionRequest],
+) (*connect.Response[tuvalov1.GetAuctionResponse], error) {
+	current, err := s.rounds.fetchAuction(ctx, request.Msg.GetName())
+	if err != nil {
+		return nil, err
+	}
+	current, err = s.rounds.auctions.WaitUntil(ctx, current.Number, func(next *auction.Auction) bool {
+		return !next.IsPending() || next.Version > request.Msg.GetKnownVersion()
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	excerpts, err := s.log.ReadHistory(current.MarketID, current.Name)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	// The history may have grown since the summary's state, and one record can hold several of its operations.
+	encoded := convert.Map(excerpts[:len(slices.Compact(slices.Clone(current.RecordIndexes)))], (*auction.Certificate).Encode)
+	return connect.NewResponse(&tuvalov1.GetAuctionResponse{Auction: s.encodeSummary(current), Excerpts: encoded}), nil
+}
+
+func (s *auctionService) ListAuctions(ctx context.Context, request *connect.Request[tuvalov1.ListAuctionsRequest],
+) (*connect.Response[tuvalov1.ListAuctionsResponse], error) {
+	if err := s.rounds.waitForAuctionLog(ctx); err != nil {
+		return nil, err
+	}
+	page := s.rounds.auctions.ListAuctions(auction.Number(request.Msg.GetAfterNumber()), maxResponseAuctions, func(listed *auction.Auction) bool {
+		return listed.IsPending() || !request.Msg.GetOnlyPending()
+	})
+	return connect.NewResponse(&tuvalov1.ListAuctionsResponse{Auctions: convert.Map(page, s.encodeSummary)}), nil
+}
+
+func (s *auctionService) GetAuctionKey(ctx context.Context, _ *connect.Request[tuvalov1.GetAuctionKeyRequest],
+) (*connect.Response[tuvalov1.GetAuctionKeyResponse], error) {
+	if err := s.rounds.waitForAuctionLog(ctx); err != nil {
+		return nil, err
+	}
+	sharing, err := s.log.WaitKey(ctx)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(&tuvalov1.GetAuctionKeyResponse{PublicKey: sharing.Record.PublicKey[:]}), nil
+}
+
+func (s *auctionService) encodeSummary(current *auction.Auction) *tuvalov1.AuctionSummary {
+	encodeRound := func(round network.Round) uint64 { return uint64(round) }
+	summary := &tuvalov1.AuctionSummary{
+		Name: current.Name, Number: uint64(current.Number), Identity: current.Identity[:], PublicKey: current.PublicKey[:],
+		Terms: &tuvalov1.AuctionTerms{
+			EarliestRound: uint64(current.Terms.EarliestRound), LatestRound: uint64(current.Terms.LatestRound),
+			BeforeClose: encodePermissions(current.Terms.BeforeClose), AfterClose: encodePermissions(current.Terms.AfterClose),
+		},
+		Version: current.Version, Status: auctionStatuses[current.Status],
+		ClosingRounds: convert.Map(current.ClosingRounds, encodeRound), OpeningRound: uint64(current.GetOpeningRound()),
+		IncompleteClosingRounds: convert.Map(selectClosingRounds(current, s.barrier.GetIncompleteRounds()), encodeRound),
+	}
+	if current.Lock != nil {
+		summary.LockNumber = uint64(current.Lock.Number)
+	}
+	return summary
+}
+
+func encodePermissions(allowed auction.Permissions) *tuvalov1.AuctionPermissions {
+	return &tuvalov1.AuctionPermissions{Postpone: allowed&auction.MayPostpone != 0, Halt: allowed&auction.MayHalt != 0, Cancel: allowed&auction.MayCancel != 0}
+}
