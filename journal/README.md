@@ -149,6 +149,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 |---|---|---|
 | [generations](generations.md) | The registry as a witness of the gateways' history | |
 | [opening-after-a-recovery](opening-after-a-recovery.md) | Opening due rounds before a majority has joined | |
+| [leader-confirms](leader-confirms.md) | One confirmation for all gateways, and the round trips of a receipt | |
 | [lost-majority](lost-majority.md) | Rebuilding a group, and incomplete rounds | In part: detecting a rollback, and which rounds are marked, by [generations](generations.md) |
 | [revocations-outside-the-gateways](revocations-outside-the-gateways.md) | Revocations that survive a recovery | |
 | [keyper-witness](keyper-witness.md) | Signed registers at the keypers, and no confirmation by a timeout | |

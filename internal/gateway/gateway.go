@@ -96,7 +96,8 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	}
 	tuneRuntime()
 	g.witness = witness.NewClient(nodeRuntime, g.follower, g.group, witness.Log{
-		GetClosedRound:   func() network.Round { return g.log.GetProgress().ClosedThrough },
+		GetClosedRound: func() network.Round { return g.log.GetProgress().ClosedThrough },
+		WatchProgress:  g.log.WatchProgress, WatchAppends: g.log.WatchAppends,
 		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
 		ListRevocations:  g.listRevocations,
 	})

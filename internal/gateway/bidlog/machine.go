@@ -18,9 +18,9 @@ import (
 // Machine implements replication.StateMachine.
 type Machine struct {
 	// These belong to the goroutine that applies commands.
-	progress   Progress
-	attested   bool
-	openRounds map[network.Round]*openRound
+	progress           Progress
+	attested, appended bool
+	openRounds         map[network.Round]*openRound
 	// changedRounds lists the open rounds that the current command has changed.
 	changedRounds []network.Round
 	window        idWindow
@@ -37,6 +37,7 @@ type Machine struct {
 
 	visibleProgress     atomic.Pointer[Progress]
 	progressChanged     wakeup.Broadcast
+	bidsAppended        wakeup.Broadcast
 	attestationsChanged wakeup.Broadcast
 	attestationChanges  attestationChanges
 }
@@ -84,7 +85,14 @@ func (m *Machine) Committed(uint64) {
 		m.attested = false
 		m.attestationsChanged.Notify()
 	}
+	if m.appended {
+		m.appended = false
+		m.bidsAppended.Notify()
+	}
 }
+
+// WatchAppends returns a channel that is closed once the next command with bids has been applied.
+func (l *Log) WatchAppends() <-chan struct{} { return l.machine.bidsAppended.GetChannel() }
 
 // Apply executes one command. A malformed command has no effect, so that it cannot
 // stop every replica. An unknown kind is an error, because a newer version would apply it.
@@ -96,6 +104,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, command []byte) (resu
 	if !isKnown {
 		return nil, fmt.Errorf("apply bid log entry %d: unknown command kind %d: upgrade this gateway", index, command[0])
 	}
+	m.appended = m.appended || StoresBids(command)
 	progress, sequence := m.progress, m.store.GetSequence()
 	result, err = handler(m, batch, command[1:])
 	if err == nil && m.progress != progress {

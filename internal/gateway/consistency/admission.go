@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -17,12 +18,12 @@ func (b *Barrier) CheckKeypers() error { return b.witness.CheckKeypers() }
 // ConfirmAdmission calls admit, and returns its outcomes once no recovery can contradict one of them without a mark.
 func (b *Barrier) ConfirmAdmission(ctx context.Context, admit func() ([]admission.Outcome, error)) (outcomes []admission.Outcome, err error) {
 	var decided []*admission.Outcome
-	err = b.witness.Confirm(ctx, func() (_ bool, err error) {
+	err = b.witness.Confirm(ctx, func() (_ witness.Decision, err error) {
 		if len(decided) > 0 {
 			// A second admission could store a refused bid behind its trader's later ones.
 			err = b.checkVerdicts(decided)
 			b.flagIncompleteRounds(decided)
-			return true, err
+			return witness.Decision{NeedsConfirmation: true}, err
 		}
 		outcomes, err = admit()
 		for i := range outcomes {
@@ -40,9 +41,21 @@ func (b *Barrier) ConfirmAdmission(ctx context.Context, admit func() ([]admissio
 			err = b.witness.RepeatReservations(ctx, rounds)
 		}
 		b.flagIncompleteRounds(decided)
-		return len(decided) > 0, err
+		return witness.Decision{NeedsConfirmation: len(decided) > 0, AppendedRounds: listAppendedRounds(decided)}, err
 	})
 	return outcomes, err
+}
+
+// listAppendedRounds returns nil unless this call has stored each of decided.
+func listAppendedRounds(decided []*admission.Outcome) (rounds []network.Round) {
+	for _, outcome := range decided {
+		if outcome.Verdict != bidlog.VerdictStored {
+			return nil
+		} else if round := outcome.GetSetKey(); len(rounds) == 0 || round != rounds[len(rounds)-1] {
+			rounds = append(rounds, round)
+		}
+	}
+	return rounds
 }
 
 // listDuplicateRounds returns the rounds of the bids that an earlier call has stored, perhaps at another gateway.

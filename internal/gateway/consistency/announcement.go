@@ -47,9 +47,10 @@ type announcer struct {
 	// announced is what the registry knows, and copied what has been sent to the keypers, until their confirmation or keyperTimeout.
 	announced, copied announcedState
 	changed           wakeup.Broadcast
-	// readAt is the last time at which a reader needed copied. Only a gateway with readers calls the keypers, whom all markets share.
-	readAt  time.Time
-	copyDue wakeup.Broadcast
+	// setReadAt and proofReadAt are the last times at which a reader of bid sets or of proofs needed copied.
+	// Only a gateway with readers calls the keypers, whom all markets share.
+	setReadAt, proofReadAt time.Time
+	copyDue                wakeup.Broadcast
 }
 
 func (a *announcer) getAnnounced() announcedState {
@@ -58,11 +59,11 @@ func (a *announcer) getAnnounced() announcedState {
 	return a.announced
 }
 
-// hasReaders also holds for a while after a read, so that the next round is copied before its reader arrives.
-func (a *announcer) hasReaders() bool {
+// findReaders also counts a recent read, so that the next round is copied before its reader arrives.
+func (a *announcer) findReaders() (hasSetReaders, hasProofReaders bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return time.Since(a.readAt) < ReplicationTimeout
+	return time.Since(a.setReadAt) < ReplicationTimeout, time.Since(a.proofReadAt) < ReplicationTimeout
 }
 
 // run announces each close at once, so that its round normally does not wait.
@@ -77,16 +78,22 @@ func (a *announcer) run(ctx context.Context) error {
 		position := a.witness.ReadPosition(func() {
 			next = announcedState{a.log.GetProgress().ClosedThrough, a.log.GetAttestationChanges().Version}
 		})
-		if next.isAheadOf(requestedCopy) && a.hasReaders() {
-			requestedCopy = requestedCopy.merge(next)
+		copyState := func(state announcedState, announce func(context.Context, witness.Position) error) {
+			requestedCopy = requestedCopy.merge(state)
 			calls.Go(func() {
 				callContext, cancel := context.WithTimeout(ctx, keyperTimeout)
 				defer cancel()
 				// Each acknowledged bid of the round has its own confirmation, so a failure puts only unacknowledged ones at risk.
-				if _ = a.witness.AnnounceToKeypers(callContext, position); ctx.Err() == nil {
-					a.raiseState(&a.copied, next)
+				if _ = announce(callContext, position); ctx.Err() == nil {
+					a.raiseState(&a.copied, state)
 				}
 			})
+		}
+		switch hasSetReaders, hasProofReaders := a.findReaders(); {
+		case hasProofReaders && next.attestationVersion > requestedCopy.attestationVersion:
+			copyState(next, a.witness.AnnounceToKeypers)
+		case hasSetReaders && next.closedRound > requestedCopy.closedRound:
+			copyState(announcedState{closedRound: next.closedRound}, a.witness.AnnounceCloseToKeypers)
 		}
 		if next.isAheadOf(a.getAnnounced()) {
 			calls.Go(func() {
@@ -119,7 +126,11 @@ func (a *announcer) waitUntil(ctx context.Context, atRegistry, atKeypers announc
 	for deadline := time.Now().Add(ReplicationTimeout); ; {
 		a.mutex.Lock()
 		isAnnounced, isCopied, changed := !atRegistry.isAheadOf(a.announced), !atKeypers.isAheadOf(a.copied), a.changed.GetChannel()
-		a.readAt = time.Now()
+		if atKeypers.closedRound > 0 {
+			a.setReadAt = time.Now()
+		} else {
+			a.proofReadAt = time.Now()
+		}
 		a.mutex.Unlock()
 		if !isCopied {
 			a.copyDue.Notify()

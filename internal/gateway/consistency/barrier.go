@@ -66,7 +66,7 @@ func (b *Barrier) Start(runtime *node.Runtime) {
 // ConfirmDecision runs decide, which proposes commands or reads their effect, and returns nil once that effect is final.
 // It repeats decide after an election, so decide must be idempotent. An error leaves the outcome unknown.
 func (b *Barrier) ConfirmDecision(ctx context.Context, decide func() error) error {
-	return b.witness.Confirm(ctx, func() (bool, error) { return true, decide() })
+	return b.witness.Confirm(ctx, func() (witness.Decision, error) { return witness.Decision{NeedsConfirmation: true}, decide() })
 }
 
 // ConfirmReceipts is ConfirmDecision for a read of stored bids that get receipts. findRounds returns their rounds.

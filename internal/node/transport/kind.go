@@ -108,6 +108,9 @@ const (
 // KindRegister writes or reads a register at a keyper.
 const KindRegister Kind = 110
 
+// KindConfirmationNotice tells the other gateways of a market which entry the witnesses have confirmed.
+const KindConfirmationNotice Kind = 130
+
 // KindGatewayRecordCopy leaves a gateway's record of its group with a keyper.
 const KindGatewayRecordCopy Kind = 51
 
@@ -292,6 +295,7 @@ var kindSpecs = [256]kindSpec{
 	KindGenerationCopy:      {"generation copy", Live, registries, 1 << 20, 4},
 	KindFetchGenerationCopy: {"fetch generation copy", Live, registries, 1 << 20, 4},
 	KindGatewayRecordCopy:   {"gateway record copy", Live, gateways, 4 << 10, 4},
+	KindConfirmationNotice:  {"confirmation notice", Live, gateways, 8 << 10, 5},
 
 	// The groups' founding.
 	KindRegistryFounding: {"registry founding", Live, registries, 8, 4},

@@ -37,6 +37,8 @@ const (
 // Log is the gateway's state machine.
 type Log struct {
 	GetClosedRound func() network.Round
+	// WatchProgress and WatchAppends return a channel that is closed by the next applied close or append. It may be closed earlier.
+	WatchProgress, WatchAppends func() <-chan struct{}
 	// ListRoundsAtRisk returns the rounds that a recovery from an older replica would have to mark, besides the closed ones.
 	ListRoundsAtRisk func() (roundset.Set, error)
 	ListRevocations  func() (Revocations, error)
@@ -59,6 +61,12 @@ type Client struct {
 	keyperReserver    *keyperReserver
 	keyperPacer       *keyperPacer
 	keyperRevocations *keyperRevocations
+	keyperCallCount   prometheus.Counter
+	// hasKeyperConfirmation is set if the keypers have confirmed the record since the last check of runKeyperReports.
+	hasKeyperConfirmation atomic.Bool
+	notices               noticeTable
+	// noticedRound is the closed round of the last confirmation that this gateway has shared.
+	noticedRound atomic.Uint64
 	// gathered passes from GatherRevocations to CommitClaim, which only one recovery at a time may call.
 	gathered gatheredRevocations
 
@@ -78,7 +86,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	c := &Client{
 		runtime: runtime, follower: follower, group: group, log: log,
 		reserver: newReserver(runtime.Chain.Genesis.GetPeriod()), fullReportDue: make(chan struct{}, 1),
-		confirmationDue: make(chan struct{}, 1), keyperPacer: newKeyperPacer(),
+		confirmationDue: make(chan struct{}, 1), keyperPacer: newKeyperPacer(group.IsLeader),
 	}
 	c.keypers = quorum.NewClient(runtime, follower)
 	c.keyperRevocations = newKeyperRevocations(c.keypers, runtime.MarketID)
@@ -89,6 +97,9 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	c.witnessedRound = promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "tuvalo_gateway_witnessed_round", Help: "The last closed round that a registry majority has confirmed to this gateway.",
 	})
+	c.keyperCallCount = promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tuvalo_gateway_keyper_confirmations_total", Help: "Calls with which this gateway has sent its log position to all keypers.",
+	})
 	fenceReached := group.RequireWitness()
 	handleConnectionChange := func(peer network.Identity) {
 		if isRegistryNode(follower, peer) {
@@ -97,6 +108,8 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	}
 	runtime.Mesh.HandleConnect(handleConnectionChange)
 	runtime.Mesh.HandleDisconnect(handleConnectionChange)
+	runtime.Mesh.HandleDisconnect(c.notices.handleDisconnect)
+	runtime.Mesh.Handle(transport.KindConfirmationNotice, c.handleNotice)
 	statusChanges := group.Subscribe()
 	runtime.Go("generation reports", func(ctx context.Context) error {
 		// Each report has its own goroutine, so that a paused registry node delays no later one.
@@ -117,6 +130,8 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	})
 	runtime.Go("full generation reports", c.runFullReports)
 	runtime.Go("commit confirmations", c.runConfirmations)
+	leaderChanges := group.Subscribe()
+	runtime.Go("leader confirmations", func(ctx context.Context) error { return c.runLeaderConfirmations(ctx, leaderChanges) })
 	membershipChanges := group.RequireConfirmedMemberships()
 	runtime.Go("membership confirmations", func(ctx context.Context) error { return c.runMembershipConfirmations(ctx, membershipChanges) })
 	runtime.Go("keyper calls", c.runKeyperCalls)

@@ -4,58 +4,76 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// maxConfirmationCount bounds the confirmations in flight, and leaves half of a connection's calls to the reports.
-const maxConfirmationCount = 16
+const (
+	// maxConfirmationCount bounds the confirmations in flight, and leaves half of a connection's calls to the reports.
+	maxConfirmationCount = 16
+	// confirmationSpacing separates a gateway's confirmations. A busy leader's receipts wait half of it on average,
+	// and each confirmation costs every keyper a call and every registry node an fsync.
+	confirmationSpacing = 8 * time.Millisecond
+)
 
 var errObsolete = errors.New("this gateway's data is from before a recovery")
 
-// confirmation is one report that waits for the registry's disks.
+// confirmation is one call to both witnesses.
 type confirmation struct {
-	// The other fields are valid once done is closed.
-	done      chan struct{}
+	// isShared is set if the other gateways get notices of it.
+	isShared bool
+	// The following fields are set when the call starts. applied and reserved are set only if isShared is.
 	committed replication.Checkpoint
-	err       error
-	// keyperCall takes that entry to the keypers.
+	applied   Position
+	reserved  roundset.Set
+	// fetchCount is the result of CountPossibleFetches before the registry was called.
+	fetchCount uint64
 	keyperCall *keyperCall
+	// done is closed once a registry majority has synced the record, or err is set.
+	done chan struct{}
+	err  error
+}
+
+// Decision tells Confirm what an answer rests on.
+type Decision struct {
+	// NeedsConfirmation is false if the answer rests on nothing in the log.
+	NeedsConfirmation bool
+	// AppendedRounds is set only if the answer rests on nothing but bids that this decision has appended, and has their rounds.
+	// Any confirmation of their entries has then started during the call, so the leader's can replace this gateway's.
+	AppendedRounds []network.Round
 }
 
 // Confirm runs decide, which proposes commands or reads their effect. If decide needs a confirmation, Confirm returns nil
 // only once the group is of the current generation and no restore of its disks can lose that effect undetected.
 // It repeats decide after an election, so decide must be idempotent. An error leaves the outcome unknown.
-func (c *Client) Confirm(ctx context.Context, decide func() (needsConfirmation bool, err error)) error {
+func (c *Client) Confirm(ctx context.Context, decide func() (Decision, error)) error {
 	for {
 		before := c.group.GetCommitted()
-		if needsConfirmation, err := decide(); err != nil || !needsConfirmation {
+		decision, err := decide()
+		if err != nil || !decision.NeedsConfirmation {
 			return err
 		}
-		fetchCount := c.positions.record.CountPossibleFetches()
-		stored, err := c.storeCommitted(ctx)
-		if err == nil {
-			err = c.waitForKeypers(ctx, stored.keyperCall)
+		after := c.group.GetCommitted()
+		if len(decision.AppendedRounds) == 0 || !c.notices.waitConfirmed(ctx, after, decision.AppendedRounds) {
+			if after, err = c.confirmCommitted(ctx); err != nil {
+				return err
+			}
 		}
-		// The registry may have been restored since its answer, and may have read the keypers before they had the entry.
-		if err == nil && c.positions.record.CountPossibleFetches() != fetchCount {
-			_, err = c.storeCommitted(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		after := stored.committed
-		if c.isSuperseded(after.Generation) {
+		known := c.getRecord()
+		if getGeneration(known).Compare(after.Generation) > 0 {
 			return errObsolete
 		}
 		// An entry of a later term does not stand for earlier ones that a rollback may have removed in between.
-		isOneTerm := before.Generation == after.Generation && before.Committed.Term == after.Committed.Term
-		if isOneTerm && c.getRecord().GetFenceTerm() <= after.Committed.Term {
+		if isOneTerm(before, after) && known.GetFenceTerm() <= after.Committed.Term {
 			return nil
 		}
 		if err := c.group.WaitReadIndex(ctx); err != nil {
@@ -64,20 +82,47 @@ func (c *Client) Confirm(ctx context.Context, decide func() (needsConfirmation b
 	}
 }
 
+// confirmCommitted returns once both witnesses hold an entry that was committed after the call.
+func (c *Client) confirmCommitted(ctx context.Context) (replication.Checkpoint, error) {
+	stored, err := c.storeCommitted(ctx)
+	if err == nil {
+		err = c.waitForKeypers(ctx, stored.keyperCall)
+	}
+	if err != nil {
+		return replication.Checkpoint{}, err
+	}
+	return stored.committed, c.repeatAfterFetch(ctx, stored)
+}
+
+// repeatAfterFetch follows both answers to stored. It calls the registry again if that may have been
+// restored since its answer, and may have read the keypers before they had the entry.
+func (c *Client) repeatAfterFetch(ctx context.Context, stored *confirmation) (err error) {
+	if c.positions.record.CountPossibleFetches() != stored.fetchCount {
+		_, err = c.storeCommitted(ctx)
+	}
+	return err
+}
+
+// requestConfirmation returns a confirmation that has not started yet.
+func (c *Client) requestConfirmation(isShared bool) *confirmation {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.unsent == nil {
+		c.unsent = &confirmation{done: make(chan struct{})}
+		wakeup.Signal(c.confirmationDue)
+	}
+	c.unsent.isShared = c.unsent.isShared || isShared
+	return c.unsent
+}
+
 // storeCommitted returns once a registry majority has synced an entry that was committed after the call.
 func (c *Client) storeCommitted(ctx context.Context) (*confirmation, error) {
 	for {
-		c.mutex.Lock()
-		if c.unsent == nil {
-			c.unsent = &confirmation{done: make(chan struct{})}
-			wakeup.Signal(c.confirmationDue)
-		}
-		shared := c.unsent
-		c.mutex.Unlock()
+		requested := c.requestConfirmation(false)
 		select {
-		case <-shared.done:
-			if shared.err == nil {
-				return shared, nil
+		case <-requested.done:
+			if requested.err == nil {
+				return requested, nil
 			}
 		case <-ctx.Done():
 		}
@@ -89,6 +134,8 @@ func (c *Client) storeCommitted(ctx context.Context) (*confirmation, error) {
 }
 
 func (c *Client) runConfirmations(ctx context.Context) error {
+	var notices sync.WaitGroup
+	defer notices.Wait()
 	var calls errgroup.Group
 	calls.SetLimit(maxConfirmationCount)
 	for {
@@ -98,25 +145,35 @@ func (c *Client) runConfirmations(ctx context.Context) error {
 		case <-c.confirmationDue:
 		}
 		calls.Go(func() error {
-			c.sendConfirmation(ctx)
+			sent := c.startConfirmation()
+			defer close(sent.done)
+			if sent.isShared {
+				notices.Go(func() { c.shareConfirmation(ctx, sent) })
+			}
+			_, sent.err = c.callMajority(ctx, transport.KindGeneration, &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true})
 			return nil
 		})
-		wakeup.Sleep(ctx, reportSpacing)
+		wakeup.Sleep(ctx, confirmationSpacing)
 	}
 }
 
-func (c *Client) sendConfirmation(ctx context.Context) {
+// startConfirmation adds this gateway's progress to the record, and requests the call of the keypers.
+func (c *Client) startConfirmation() *confirmation {
 	c.mutex.Lock()
 	sent := c.unsent
 	c.unsent = nil
 	c.mutex.Unlock()
-	defer close(sent.done)
+	if sent.isShared {
+		// The reservations are read first, because the record may have to state that the keypers lack them.
+		sent.reserved, sent.applied = c.keyperReserver.getConfirmed(), c.ReadPosition(func() {})
+	}
 	closedRound := c.log.GetClosedRound()
-	sent.committed = c.group.GetCommitted()
+	sent.committed, sent.fetchCount = c.group.GetCommitted(), c.positions.record.CountPossibleFetches()
+	// The committed entry is not before the applied one, but after a rollback it may not stand for it.
+	sent.isShared = sent.isShared && isOneTerm(getCheckpoint(sent.applied.record), sent.committed)
 	c.learnRecord(c.newOwnRecord(sent.committed, uint64(closedRound)))
-	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
 	sent.keyperCall = c.keyperPacer.requestCall()
-	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request)
+	return sent
 }
 
 // runMembershipConfirmations lets the leader go on to its next change of the membership. The leader repeats its request after a failure.
@@ -130,11 +187,11 @@ func (c *Client) runMembershipConfirmations(ctx context.Context, requests <-chan
 		}
 		var applied replication.Checkpoint
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err := c.Confirm(callContext, func() (_ bool, err error) {
+		err := c.Confirm(callContext, func() (_ Decision, err error) {
 			if applied, err = c.group.GetCheckpoint(callContext); err == nil {
 				c.learnRecord(newRecord(applied))
 			}
-			return true, err
+			return Decision{NeedsConfirmation: true}, err
 		})
 		if cancel(); err == nil {
 			c.group.SetConfirmedMembership(applied)

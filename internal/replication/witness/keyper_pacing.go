@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// minKeyperSpacing is the mean time between a busy gateway's calls to the keypers, unless they ask for more.
+	// minKeyperSpacing is the mean time between a busy follower's calls to the keypers, unless they ask for more.
+	// The leader confirms for the whole group, so only confirmationSpacing limits it.
 	minKeyperSpacing = 40 * time.Millisecond
 	// keyperBurstCount calls after an idle time do not wait for minKeyperSpacing.
 	keyperBurstCount = 10
@@ -37,7 +38,8 @@ func (c *keyperCall) wait(ctx context.Context) error {
 
 // keyperPacer combines the requests for a confirmation by the keypers into few calls, because every market shares their CPU.
 type keyperPacer struct {
-	due chan struct{}
+	due      chan struct{}
+	isLeader func() bool
 	// spacing is the time.Duration that the keypers asked for in the last call.
 	spacing atomic.Int64
 
@@ -46,7 +48,9 @@ type keyperPacer struct {
 	unsent *keyperCall
 }
 
-func newKeyperPacer() *keyperPacer { return &keyperPacer{due: make(chan struct{}, 1)} }
+func newKeyperPacer(isLeader func() bool) *keyperPacer {
+	return &keyperPacer{due: make(chan struct{}, 1), isLeader: isLeader}
+}
 
 // requestCall returns a call that has not started yet.
 func (p *keyperPacer) requestCall() *keyperCall {
@@ -69,8 +73,11 @@ func (p *keyperPacer) run(ctx context.Context, send func() (time.Duration, error
 		case <-ctx.Done():
 		case <-p.due:
 		}
-		spacingLeft := time.Until(sentAt.Add(time.Duration(p.spacing.Load())))
-		if !wakeup.Sleep(ctx, max(limiter.Reserve().Delay(), spacingLeft)) || ctx.Err() != nil {
+		delay := time.Until(sentAt.Add(time.Duration(p.spacing.Load())))
+		if !p.isLeader() {
+			delay = max(delay, limiter.Reserve().Delay())
+		}
+		if delay > 0 && !wakeup.Sleep(ctx, delay) || ctx.Err() != nil {
 			return calls.Wait()
 		}
 		calls.Go(func() error {

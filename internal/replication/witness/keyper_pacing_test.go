@@ -34,7 +34,7 @@ func simulatePacing(t *testing.T, load pacingLoad) (callsPerSecond int, busyWait
 		var callCount atomic.Int64
 		var mutex sync.Mutex
 		for index := range load.busyCount + load.quietCount {
-			pacer, interval, longestWait := newKeyperPacer(), reportSpacing, &busyWait
+			pacer, interval, longestWait := newKeyperPacer(func() bool { return false }), reportSpacing, &busyWait
 			if index >= load.busyCount {
 				interval, longestWait = time.Second, &quietWait
 			}

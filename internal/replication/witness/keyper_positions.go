@@ -22,6 +22,9 @@ import (
 // recordName is the register at the keypers from which a starting registry node learns a market's record.
 const recordName = "record"
 
+// keyperReportInterval exceeds the default period, so that the confirmations of the closes make the reports unnecessary.
+const keyperReportInterval = 1500 * time.Millisecond
+
 func newRecordRegister(keypers *quorum.Client, mesh transport.Caller, market network.Hash, dependencies ...quorum.Dependency) *quorum.Register[*record] {
 	return quorum.NewRegister(keypers, quorum.Config[*record]{
 		Group: quorum.Group(market), Name: recordName, Merge: mergeRecords, Check: checkRecord, Dependencies: dependencies,
@@ -95,17 +98,21 @@ func (p *keyperPositions) confirmRecord(ctx context.Context, known *record, appl
 
 func (c *Client) runKeyperCalls(ctx context.Context) error {
 	return c.keyperPacer.run(ctx, func() (time.Duration, error) {
+		c.keyperCallCount.Inc()
 		err := c.positions.confirmRecord(ctx, c.getRecord(), c.group.ListTermStarts())
+		if err == nil {
+			c.hasKeyperConfirmation.Store(true)
+		}
 		// Only the keypers know of a higher generation or fence if the registry is restored and has not read them yet.
 		c.learnRecord(c.positions.record.Get())
 		return c.positions.record.GetSpacing(), err
 	})
 }
 
-// runKeyperReports makes the leader of an idle market confirm its closes too.
+// runKeyperReports makes the leader repeat a failed confirmation, and update restarted keypers, also if no round closes.
 func (c *Client) runKeyperReports(ctx context.Context) error {
-	for wakeup.Sleep(ctx, reportInterval) {
-		if c.group.IsLeader() && c.getRecord().GetGroupId() != 0 {
+	for wakeup.Sleep(ctx, keyperReportInterval) {
+		if !c.hasKeyperConfirmation.Swap(false) && c.group.IsLeader() && c.getRecord().GetGroupId() != 0 {
 			c.keyperPacer.requestCall()
 		}
 	}
@@ -132,6 +139,14 @@ func (c *Client) waitForKeypers(ctx context.Context, call *keyperCall) error {
 func (c *Client) AnnounceToKeypers(ctx context.Context, position Position) error {
 	c.learnRecord(position.record)
 	return c.keyperPacer.requestCall().wait(ctx)
+}
+
+// AnnounceCloseToKeypers is AnnounceToKeypers for the closed rounds of position alone, which the leader normally confirms.
+func (c *Client) AnnounceCloseToKeypers(ctx context.Context, position Position) error {
+	if c.notices.waitClosed(ctx, getCheckpoint(position.record), network.Round(position.record.GetClosedRound())) {
+		return nil
+	}
+	return c.AnnounceToKeypers(ctx, position)
 }
 
 // CheckKeypers fails at once if too few keypers are reachable for Confirm.

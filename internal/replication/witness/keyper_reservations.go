@@ -66,6 +66,13 @@ func (r *keyperReserver) requestRounds(rounds roundset.Set, hasAllRounds bool) {
 	}
 }
 
+// getConfirmed returns rounds whose reservations are held by each keyper that confirms a later write of the record.
+func (r *keyperReserver) getConfirmed() roundset.Set {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.confirmed
+}
+
 // waitConfirmed takes rounds that have been requested.
 func (r *keyperReserver) waitConfirmed(ctx context.Context, rounds []network.Round) error {
 	for {

@@ -1,0 +1,48 @@
+# The leader confirms for the group
+
+## Problem
+
+At peak, each of five gateways called 64 keypers 25 times a second, and the registry 60 times. A receipt waited 19 of its 35 ms for that pacing.
+Each registry node replaced a file for every call, which took 35% of its CPU. An empty round caused 2.7 calls of the keypers per gateway ([the profile](round-fixed-cost.md)).
+
+## The registry's file
+
+| Option | Verdict |
+|---|---|
+| The append log of the keypers' registers | One fsync, but it also writes the file's size, and an earlier version could not read the directory |
+| Two slots in one file | The table grows with the markets, so a slot has no fixed offset |
+| **Two slot files beside the old file** | One `fdatasync` without metadata. A slot that is too small is replaced. A clean stop leaves only the old file |
+
+A torn slot cannot be told from a damaged one, whose write may have been acknowledged. So the node keeps the other slot's value, but catches up like a wiped node.
+
+## Notices
+
+The prototype delayed the leader's answer to a forwarded proposal until it was confirmed. That holds the admission window during the confirmation, and needs a second answer to release it.
+Instead, the answer leaves at the commit as before, and the leader sends a separate notice of the confirmed entry. The latency is the same, and replication and admission are unchanged.
+
+### Why no promise is weaker
+
+A gateway used to store entry `e` of generation `g` and term `t` at both witnesses, and to require four things. The leader now does each of them before its notice.
+
+1. **Both witnesses hold `e` or a later entry, and have answered with no higher generation and no fence above `t`.** So every claim or fence comes later, and finds the entry.
+   This is a fact about the entry. It does not depend on who has stored it, and it never expires.
+2. **The entry stands for the bid.** The waiting gateway requires the same generation and term before its admission, after it and in the notice, and an index that is not below its own.
+   One term has one log, so the notice's entry has the bid's entry before it. In any other case the gateway confirms by itself.
+3. **The registry was not restored between the two answers.** The leader compares the keypers' fetch tokens, and calls the registry again after a change.
+4. **Each holder of the position holds the reservation of the bid's round.** The notice lists the rounds that the leader had confirmed before its write, which names them as a dependency.
+   A bid for any other round is confirmed by its own gateway. The reservation before the proposal is unchanged.
+
+A confirmation also showed that the group was current at some time during the call. A notice shows that only for an entry that the call has appended, because its confirmation then began after the call did.
+So duplicates, lookups and all final refusals keep their own. For `TOO_LATE` that also stores the term starts that the refusing gateway has seen.
+
+A bid set needed only that the keypers had written a position behind the close, or had had 1 s. A second kind of notice states that, before the registry's disks have answered.
+Each gateway still announces closes to the registry by itself.
+
+A notice is accepted from any current gateway of the market. Raft trusts those already, and each of them can sign a receipt.
+
+### When no notice comes
+
+A gateway waits only if it has a notice of the current term, which each close brings. So a leader of the previous version costs no timeout, and no wire level is checked.
+After 300 ms without a notice, or a disconnection, it stops waiting until the next one. A leader that reaches no witness therefore delays receipts once.
+
+A follower knows only an upper bound of its bids' index, which may be a later attestation. The leader therefore confirms every entry for 300 ms after an append.
