@@ -177,11 +177,15 @@ func (s *storage) raiseCounts(changeCount uint64, counts ...*uint64) {
 	for _, count := range counts {
 		*count = max(*count, changeCount)
 	}
-	if s.writtenCount > s.coveredCount && s.syncDeadline.IsZero() {
+	needsDeadline := s.writtenCount > s.coveredCount && s.syncDeadline.IsZero()
+	if needsDeadline {
 		s.syncDeadline = time.Now().Add(maxSyncDelay)
 	}
 	s.progressed.Notify()
-	wakeup.Signal(s.syncDue)
+	// Most writes change nothing for runSyncs, and waking it would cost as much as the write.
+	if needsDeadline || s.requestedCount > s.syncedCount || s.log.HasReplacedFiles() {
+		wakeup.Signal(s.syncDue)
+	}
 }
 
 // run writes and syncs in two goroutines, so that a slow fsync delays no write. It syncs once more after ctx has ended.
@@ -198,7 +202,7 @@ func (s *storage) run(ctx context.Context) error {
 		}
 		return err
 	})
-	if err := tasks.Wait(); err != nil {
+	if err := errors.Join(tasks.Wait(), s.log.Close()); err != nil {
 		return err
 	}
 	return s.log.Sync()
@@ -239,6 +243,7 @@ func (s *storage) runSyncs(ctx context.Context) error {
 				return err
 			}
 			s.raiseCounts(writtenCount, &s.logSyncedCount, &s.syncedCount)
+			wakeup.Signal(s.syncDue)
 		} else if !deadline.IsZero() {
 			overdue = time.After(time.Until(deadline))
 		}

@@ -18,6 +18,7 @@ package appendlog
 
 import (
 	"crypto/rand"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -44,10 +45,12 @@ type logFile struct {
 	replacedNames []string
 }
 
-// Log is an open log. One goroutine may call Append while another calls Sync. It keeps no file open between calls.
+// Log is an open log. One goroutine may call Append while another calls Sync.
 type Log struct {
 	directory    *datadir.Directory
 	subdirectory string
+	// handle is nil, or the current file as Append has opened it. Opening a file costs more than writing a small record.
+	handle vfs.File
 
 	// mutex is never held during I/O.
 	mutex sync.Mutex
@@ -138,11 +141,8 @@ func (l *Log) Append(payloads [][]byte, listAll func() [][]byte) error {
 	for _, payload := range payloads {
 		data = append(data, frame{offset + len(data), syncedSize, payload}.encode(l.directory, file.name)...)
 	}
-	if err := l.directory.ModifyFile(file.name, func(handle vfs.File) error {
-		_, err := datadir.WriteOverDamage(handle, data, int64(offset))
-		return err
-	}); err != nil {
-		return err
+	if err := l.writeData(file.name, data, offset); err != nil {
+		return l.directory.RecordFailure(fmt.Errorf("write %s: %w", file.name, err))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -150,6 +150,29 @@ func (l *Log) Append(payloads [][]byte, listAll func() [][]byte) error {
 		file.snapshotSize = file.size
 	}
 	return nil
+}
+
+// writeData opens a new file if offset is 0.
+func (l *Log) writeData(name string, data []byte, offset int) error {
+	err := l.directory.GetFailure()
+	if err == nil && offset == 0 {
+		err = l.Close()
+	}
+	if err == nil && l.handle == nil {
+		l.handle, err = l.directory.FS.OpenReadWrite(l.directory.Join(name), vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		_, err = datadir.WriteOverDamage(l.handle, data, int64(offset))
+	}
+	return err
+}
+
+// Close releases the file of Append, and must not run beside it. It syncs nothing, and the log stays usable.
+func (l *Log) Close() (err error) {
+	if l.handle != nil {
+		err, l.handle = l.handle.Close(), nil
+	}
+	return err
 }
 
 // HasReplacedFiles reports whether a Sync would free disk space.
