@@ -144,7 +144,7 @@ func TestBidIsRefusedWithoutTheKeyperMinimumUnlessThatIsLifted(t *testing.T) {
 		require.Contains(t, devnettest.FetchWarnings(t, r.gateways[0]), cause)
 	}
 	require.NoError(t, submitBid())
-	require.NoError(t, r.GetNodes(network.RoleKeyper)[0].Pause())
+	pauseAndWait(t, r.GetNodes(network.RoleKeyper)[0])
 	requireFailure("") // The keyper times out only after the append.
 	requireFailure("true")
 	devnettest.SetKeyperMinimum(t, r.Cluster, "lift")

@@ -23,6 +23,16 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// pauseAndWait returns once process has stopped. On busy cores, its other threads can still answer before the signalled one runs.
+func pauseAndWait(t *testing.T, process *devnet.Node) {
+	require.NoError(t, process.Pause())
+	wait.Until(t, wait.NewCheck("the stop of "+process.Name, func() bool {
+		state, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.GetPID()))
+		require.NoError(t, err)
+		return strings.Contains(string(state), ") T ")
+	}))
+}
+
 // For all that the gateway can tell, the registry is restored after its answer, and reads the keyper before the position arrives there.
 func TestKeypersThatConfirmAfterTheirRestartNeedAnotherAnswerOfTheRegistry(t *testing.T) {
 	t.Parallel()
@@ -33,13 +43,7 @@ func TestKeypersThatConfirmAfterTheirRestartNeedAnotherAnswerOfTheRegistry(t *te
 	require.NoError(t, err)
 	sealed, err := r.client.Seal(r.ctx, r.TraderKey, reserving.Round, []byte(payload))
 	require.NoError(t, err)
-	require.NoError(t, keyper.Pause())
-	// On busy cores, the keyper's other threads can still answer before the signalled one runs.
-	wait.Until(t, wait.NewCheck("the keyper's stop", func() bool {
-		state, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", keyper.GetPID()))
-		require.NoError(t, err)
-		return strings.Contains(string(state), ") T ")
-	}))
+	pauseAndWait(t, keyper)
 	result := make(chan error, 1)
 	go func() {
 		_, err := tuvalov1connect.NewBidServiceClient(http.DefaultClient, r.gateways[0].URL).SubmitBids(
