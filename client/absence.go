@@ -34,7 +34,7 @@ func (c *bidHashCache) getEntry(root proof.BidRoot) *cachedBidHashes {
 }
 
 // completeAbsence adds the bid hashes without which inclusion proves no absence; see proof.ErrUnprovenAbsence.
-func (c *Client) completeAbsence(ctx context.Context, inclusion *proof.Inclusion) error {
+func (c bidScope) completeAbsence(ctx context.Context, inclusion *proof.Inclusion) error {
 	if inclusion.HasAllLeaves() {
 		return nil
 	}
@@ -46,7 +46,7 @@ func (c *Client) completeAbsence(ctx context.Context, inclusion *proof.Inclusion
 	if inclusion.BidHashes = cached.hashes; cached.hashes != nil {
 		return nil
 	}
-	err := c.AddBidHashes(ctx, inclusion)
+	err := c.addBidHashes(ctx, inclusion)
 	cached.hashes = inclusion.BidHashes
 	return err
 }

@@ -34,7 +34,7 @@ func (c *Client) FetchAnchor(ctx context.Context, round network.Round) (*proof.A
 	if err != nil {
 		return nil, err
 	}
-	answer, err := c.askRegistry(ctx, entry, round, witnessTimeout)
+	answer, err := c.selectRounds().askRegistry(ctx, entry, round, witnessTimeout)
 	return answer.Anchor, err
 }
 
@@ -82,7 +82,7 @@ func (c *Client) decideProofs(ctx context.Context, entry *network.ScheduleEntry,
 		target := &proofs[index]
 		queries.Go(func() (err error) {
 			if target.Proof.Anchor == nil && target.Proof.LostAnchor == nil && !isOld(&target.Proof) {
-				answer, _ := c.askRegistry(queryContext, entry, target.Proof.Release.Round, witnessTimeout)
+				answer, _ := c.selectRounds().askRegistry(queryContext, entry, target.Proof.Release.Round, witnessTimeout)
 				err = c.addRegistryAnswer(ctx, entry, target, answer)
 			}
 			target.Proof.AnchorStatus, target.Proof.Denials = target.Opening.AnchorStatus, c.filterDenials(target.Proof.Denials)
@@ -138,11 +138,11 @@ func (c *Client) checkGatewayRoot(ctx context.Context, set proof.BidSet) (bool, 
 }
 
 // verifyDenials checks the denials that a gateway has sent, if any.
-func (c *Client) verifyDenials(entry *network.ScheduleEntry, round network.Round, denials proof.Denials) error {
+func (c bidScope) verifyDenials(entry *network.ScheduleEntry, round network.Round, denials proof.Denials) error {
 	if denials == nil {
 		return nil
 	}
-	return markInvalid(denials.Verify(c.GetChain(), entry, round))
+	return markInvalid(denials.Verify(c.getBidChain(), entry, round))
 }
 
 // reconcileAnchor compares a gateway's root with what the registry has countersigned. served is
@@ -150,12 +150,12 @@ func (c *Client) verifyDenials(entry *network.ScheduleEntry, round network.Round
 //
 // A registry majority that has countersigned other bids makes the answer invalid, unless root is marked as
 // incomplete and no gateway has those bids any more. The countersignatures are then returned as lost.
-func (c *Client) reconcileAnchor(
+func (c bidScope) reconcileAnchor(
 	ctx context.Context, entry *network.ScheduleEntry, root proof.BidRoot, served anchor.Decision,
 ) (decision anchor.Decision, lost *proof.Anchor, err error) {
 	answer := registryAnswer{anchor.Decision{Anchor: served.Anchor}, served.Anchor}
 	if served.Anchor != nil {
-		err = markInvalid(served.Anchor.Verify(c.GetChain(), entry))
+		err = markInvalid(served.Anchor.Verify(c.getBidChain(), entry))
 	} else if err = c.verifyDenials(entry, root.Round, served.Denials); err == nil {
 		// A gateway that has changed the round would withhold its anchor, and lying registry nodes could give it denials.
 		if answer, err = c.askRegistry(ctx, entry, root.Round, witnessTimeout); !answer.IsFinal() {
@@ -167,23 +167,23 @@ func (c *Client) reconcileAnchor(
 	} else if answer.majoritySet == nil || answer.majoritySet.HasRoot(root) {
 		return answer.Decision, nil, nil
 	}
-	if err := answer.majoritySet.VerifyLost(c.GetChain(), entry, root); err != nil {
+	if err := answer.majoritySet.VerifyLost(c.getBidChain(), entry, root); err != nil {
 		return decision, nil, markInvalid(err)
 	}
 	return anchor.Decision{Denials: answer.Denials}, answer.majoritySet, c.confirmLoss(ctx, answer.majoritySet.BidSet)
 }
 
 // confirmLoss fails if any gateway still serves set. One gateway's mark must not outweigh those bids.
-func (c *Client) confirmLoss(ctx context.Context, set proof.BidSet) error {
+func (c bidScope) confirmLoss(ctx context.Context, set proof.BidSet) error {
 	callContext, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	calls, callContext := errgroup.WithContext(callContext)
-	request := &tuvalov1.GetInclusionRequest{Round: uint64(set.Round), BidHash: set.Root[:]} // Any hash yields the root.
+	request := &tuvalov1.GetInclusionRequest{Auction: c.getAuctionName(), Round: uint64(set.Round), BidHash: set.Root[:]} // Any hash yields the root.
 	for _, gateway := range c.nodes.listGateways() {
 		calls.Go(func() error {
 			var reader convert.Reader
 			if response, err := gateway.bids.GetInclusion(callContext, connect.NewRequest(request)); err == nil {
-				if root := reader.ReadBidRoot(response.Msg.GetRoot()); set.HasRoot(root) && root.Verify(c.GetChain()) == nil {
+				if root := reader.ReadBidRoot(response.Msg.GetRoot()); set.HasRoot(root) && root.Verify(c.getBidChain()) == nil {
 					return fmt.Errorf("round %d is said to have lost bids, but %s has those of its anchor", set.Round, gateway.member.Name)
 				}
 			}
@@ -202,7 +202,7 @@ type registryAnswer struct {
 
 // askRegistry returns as soon as it has an anchor, or no bid set can have a majority's countersignatures.
 // Once a majority has answered, the others get minorityTimeout, or twice the time that the majority took if that is longer.
-func (c *Client) askRegistry(
+func (c bidScope) askRegistry(
 	ctx context.Context, entry *network.ScheduleEntry, round network.Round, minorityTimeout time.Duration,
 ) (answer registryAnswer, _ error) {
 	bound, unbind := c.bindContext(ctx)
@@ -210,7 +210,7 @@ func (c *Client) askRegistry(
 	callContext, cancel := context.WithTimeout(bound, witnessTimeout)
 	defer cancel()
 	roster := entry.Epoch.Roster
-	collector, pendingCount := anchor.NewCollector(c.GetChain().MarketID, roster), len(roster.Registries)
+	collector, pendingCount := anchor.NewCollector(c.getBidChain().MarketID, roster), len(roster.Registries)
 	startedAt, answerCount := time.Now(), 0
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -256,7 +256,7 @@ func addRegistryResponse(collector *anchor.Collector, node network.Identity, rou
 	}
 }
 
-func (c *Client) fetchCountersignature(
+func (c bidScope) fetchCountersignature(
 	ctx context.Context, member network.Member, round network.Round,
 ) (*connect.Response[tuvalov1.GetCountersignatureResponse], error) {
 	// The node may have moved since the round's epoch began.
@@ -265,6 +265,6 @@ func (c *Client) fetchCountersignature(
 		member = latest.Registries[index]
 	}
 	service := tuvalov1connect.NewAnchorServiceClient(c.nodes.httpClient, member.URL, connect.WithReadMaxBytes(maxCountersignatureSize))
-	request := &tuvalov1.GetCountersignatureRequest{Round: uint64(round), MarketId: c.GetChain().MarketID[:]}
+	request := &tuvalov1.GetCountersignatureRequest{Round: uint64(round), MarketId: c.getBidChain().MarketID[:]}
 	return service.GetCountersignature(ctx, connect.NewRequest(request))
 }

@@ -404,6 +404,11 @@ func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, reques
 		return nil, err
 	}
 	s.client.warnOfIncompleteRounds(response.Msg.GetIncompleteRounds())
+	for _, index := range response.Msg.GetIncompleteAuctionVerdicts() {
+		if verdicts := response.Msg.GetVerdicts(); int(index) < len(verdicts) {
+			s.client.warnOfIncompleteRounds([]uint64{verdicts[index].GetReceipt().GetRound()})
+		}
+	}
 	verdicts := response.Msg.GetVerdicts()
 	if len(verdicts) != len(request.Bids) {
 		return nil, markInvalid(fmt.Errorf("%d verdicts for %d bids", len(verdicts), len(request.Bids)))

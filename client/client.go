@@ -1,6 +1,6 @@
 // Package client is the Go SDK of a Tuvalo network. Traders seal and submit
 // bids with a Client, the exchange opens rounds with an Exchange, and anyone
-// reads releases and proofs.
+// reads releases and proofs. An Auction has its own key, so it can be postponed, halted or cancelled.
 //
 // The genesis is the only root of trust. Roster changes, epochs, assignments,
 // releases, receipts, bid roots and proofs are verified before they are used or
@@ -90,6 +90,7 @@ type Client struct {
 	sealers          sealerCache
 	encapsulations   encapsulationCache
 	bidHashes        bidHashCache
+	auctions         auctionCache
 	triggers         triggerTracker
 	cutoffs          cutoffTracker
 	latency          submitLatencies
@@ -134,7 +135,7 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 	c.triggers.querying, c.triggers.sendMargin = semaphore.NewWeighted(1), options.getSendMargin()
 	c.schedule.fetching, c.cutoffs.querying = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	c.latency.gateways = map[*endpoint]gatewayLatency{}
-	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
+	c.sealers.sealers = map[bid.Target]func() (*bid.Sealer, error){}
 	c.getKeyPool = sync.OnceValue(c.startKeyPool)
 	c.keyConnections.requested = make(chan struct{}, 1)
 	c.chain.Store(chain.SelectMarket(options.Market))

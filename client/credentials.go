@@ -32,6 +32,7 @@ const (
 	ScopeReadBids          = credential.ScopeReadBids
 	ScopeManageTraders     = credential.ScopeManageTraders
 	ScopeRevokeCredentials = credential.ScopeRevokeCredentials
+	ScopeManageAuctions    = credential.ScopeManageAuctions
 )
 
 const credentialBlockType = "TUVALO CREDENTIAL"

@@ -270,6 +270,10 @@ func CheckSecrecy(sealed *bid.Sealed) error {
 }
 
 func newExposureError(sealed *bid.Sealed) *RefusalError {
+	if sealed.IsAuction() {
+		message := fmt.Sprintf("its closing round %d is already due or within the send margin; the bid was not sent", sealed.Round)
+		return &RefusalError{isExposure: true, Reason: ErrTooLate, Message: message}
+	}
 	return &RefusalError{
 		isExposure: true,
 		Reason:     ErrTooLate,

@@ -34,19 +34,21 @@ const (
 
 // endpoint is one node's public listener and this client's view of its health.
 type endpoint struct {
-	member      network.Member
-	node        tuvalov1connect.NodeServiceClient
-	schedule    tuvalov1connect.ScheduleServiceClient
-	rounds      tuvalov1connect.RoundServiceClient
-	bids        tuvalov1connect.BidServiceClient
-	proofs      tuvalov1connect.ProofServiceClient
-	exchange    tuvalov1connect.ExchangeServiceClient
-	opening     tuvalov1connect.OpeningServiceClient
-	opener      tuvalov1connect.OpenerServiceClient
-	rosters     tuvalov1connect.RosterServiceClient
-	credentials tuvalov1connect.CredentialServiceClient
-	generations tuvalov1connect.GenerationServiceClient
-	transport   *schemeTransport
+	member        network.Member
+	node          tuvalov1connect.NodeServiceClient
+	schedule      tuvalov1connect.ScheduleServiceClient
+	rounds        tuvalov1connect.RoundServiceClient
+	bids          tuvalov1connect.BidServiceClient
+	proofs        tuvalov1connect.ProofServiceClient
+	exchange      tuvalov1connect.ExchangeServiceClient
+	opening       tuvalov1connect.OpeningServiceClient
+	opener        tuvalov1connect.OpenerServiceClient
+	rosters       tuvalov1connect.RosterServiceClient
+	credentials   tuvalov1connect.CredentialServiceClient
+	generations   tuvalov1connect.GenerationServiceClient
+	auctions      tuvalov1connect.AuctionServiceClient
+	auctionProofs tuvalov1connect.AuctionProofServiceClient
+	transport     *schemeTransport
 	// values is opening with the limit maxValuesResponseSize.
 	values tuvalov1connect.OpeningServiceClient
 	// failedAt is the Unix time in nanoseconds of the last failure, or 0 while healthy.
@@ -129,6 +131,8 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 		generations: tuvalov1connect.NewGenerationServiceClient(p.httpClient, member.URL, options),
 		rosters:     tuvalov1connect.NewRosterServiceClient(p.httpClient, member.URL, options),
 	}
+	node.auctions = tuvalov1connect.NewAuctionServiceClient(p.httpClient, member.URL, options)
+	node.auctionProofs = tuvalov1connect.NewAuctionProofServiceClient(p.httpClient, member.URL, options)
 	p.endpoints[member] = node
 	return node
 }

@@ -37,6 +37,11 @@ var (
 	ErrRoundShareUsed = errors.New("share of the round used up")
 	// ErrOvertaken refuses a bid of a Sequence whose round already holds a later one.
 	ErrOvertaken = errors.New("overtaken")
+	// ErrUnknownAuction also marks any other request for an auction that the market lacks.
+	ErrUnknownAuction = errors.New("unknown auction")
+	ErrAuctionHalted  = errors.New("auction halted")
+	// ErrAuctionCancelled also ends a wait for an auction's opening.
+	ErrAuctionCancelled = errors.New("auction cancelled")
 )
 
 var (
@@ -67,11 +72,15 @@ var refusalReasons = map[tuvalov1.RefusalReason]error{
 	tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING:  ErrMarketRetiring,
 	tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_SHARE_USED: ErrRoundShareUsed,
 	tuvalov1.RefusalReason_REFUSAL_REASON_OVERTAKEN:        ErrOvertaken,
+
+	tuvalov1.RefusalReason_REFUSAL_REASON_UNKNOWN_AUCTION:   ErrUnknownAuction,
+	tuvalov1.RefusalReason_REFUSAL_REASON_AUCTION_HALTED:    ErrAuctionHalted,
+	tuvalov1.RefusalReason_REFUSAL_REASON_AUCTION_CANCELLED: ErrAuctionCancelled,
 }
 
 // RefusalError reports an explicit refusal. The call that returned it has stored nothing.
 type RefusalError struct {
-	// Reason is one of ErrMalformed to ErrOvertaken.
+	// Reason is one of ErrMalformed to ErrAuctionCancelled.
 	Reason  error
 	Message string
 	// LastScheduledRound is set for a round beyond the schedule.

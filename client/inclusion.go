@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -21,7 +22,14 @@ import (
 //
 // The proof has the round's AnchorStatus and any anchor, and proof.VerifyEvidence checks its JSON offline.
 func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (included bool, inclusion *proof.Inclusion, err error) {
-	included, inclusion, err = c.fetchInclusion(ctx, round, bidHash, c.options.AcceptIncomplete)
+	return c.selectRounds().checkInclusion(ctx, round, bidHash)
+}
+
+func (c bidScope) checkInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (included bool, inclusion *proof.Inclusion, err error) {
+	included, inclusion, err = c.fetchInclusion(ctx, round, bidHash, c.options.AcceptIncomplete || c.auction != nil)
+	if err == nil {
+		err = c.checkMark(inclusion.Root, inclusion.Anchor)
+	}
 	if err == nil && !included {
 		err = c.completeAbsence(ctx, inclusion)
 	}
@@ -31,7 +39,7 @@ func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHas
 	return included, inclusion, nil
 }
 
-func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHash network.Hash, acceptsIncomplete bool) (bool, *proof.Inclusion, error) {
+func (c bidScope) fetchInclusion(ctx context.Context, round network.Round, bidHash network.Hash, acceptsIncomplete bool) (bool, *proof.Inclusion, error) {
 	entry, err := c.waitScheduleEntry(ctx, round)
 	if err != nil {
 		return false, nil, err
@@ -41,8 +49,8 @@ func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHas
 		inclusion proof.Inclusion
 	}
 	plan := callPlan{listNodes: c.nodes.listGateways, dueAt: c.genesis.GetTriggerTime(round)}
-	result, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (result answer, err error) {
-		request := connect.NewRequest(&tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:], IncludeAnchorStatus: true})
+	result, err := callNodes(ctx, c.Client, plan, func(ctx context.Context, gateway *endpoint) (result answer, err error) {
+		request := connect.NewRequest(&tuvalov1.GetInclusionRequest{Auction: c.getAuctionName(), Round: uint64(round), BidHash: bidHash[:], IncludeAnchorStatus: true})
 		if acceptsIncomplete {
 			request.Header().Set(tuvalov1.AcceptIncompleteHeader, "true")
 		}
@@ -57,7 +65,7 @@ func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHas
 			return result, markInvalid(ErrIncomplete) // A correct gateway refuses the request instead.
 		}
 		decision := anchor.Decision{Anchor: result.inclusion.Anchor, Denials: result.inclusion.Denials}
-		result.inclusion.Anchor, result.inclusion.Denials = nil, nil
+		result.inclusion.Anchor, result.inclusion.Denials, result.inclusion.AuctionIdentity = nil, nil, c.getAuctionIdentity()
 		err = c.verifyGatewayAnswer(ctx, gateway, result.inclusion.Root.Gateway, func(chain *network.Chain) (err error) {
 			result.included, err = result.inclusion.Verify(chain, round, bidHash)
 			return proof.AssumeSortedLeaves(err)
@@ -78,14 +86,21 @@ func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHas
 // AddBidHashes adds all bid hashes of its round to a result of CheckInclusion, which has them
 // only for an absence. They show that the leaves are sorted. That takes 32 bytes of transfer per bid.
 func (c *Client) AddBidHashes(ctx context.Context, inclusion *proof.Inclusion) error {
+	return c.selectRounds().addBidHashes(ctx, inclusion)
+}
+
+func (c bidScope) addBidHashes(ctx context.Context, inclusion *proof.Inclusion) error {
+	if inclusion.AuctionIdentity != c.getAuctionIdentity() {
+		return errors.New("get bid hashes: the inclusion proof is about an auction")
+	}
 	root := inclusion.Root
 	// A gateway keeps its progress across attempts, because a large round may take longer than one.
 	var fetched sync.Map
-	hashes, err := callNodes(ctx, c, callPlan{listNodes: c.bulkNodes.listGateways, extraDelay: maxHedgeWait}, func(ctx context.Context, gateway *endpoint) ([]network.Hash, error) {
+	hashes, err := callNodes(ctx, c.Client, callPlan{listNodes: c.bulkNodes.listGateways, extraDelay: maxHedgeWait}, func(ctx context.Context, gateway *endpoint) ([]network.Hash, error) {
 		previous, _ := fetched.LoadAndDelete(gateway)
 		hashes, _ := previous.([]network.Hash)
 		for uint64(len(hashes)) < min(root.BidCount, maxRoundBids) {
-			request := &tuvalov1.GetBidHashesRequest{Round: uint64(root.Round), FirstIndex: uint64(len(hashes))}
+			request := &tuvalov1.GetBidHashesRequest{Auction: c.getAuctionName(), Round: uint64(root.Round), FirstIndex: uint64(len(hashes))}
 			response, err := gateway.bids.GetBidHashes(ctx, connect.NewRequest(request))
 			if err != nil {
 				fetched.Store(gateway, hashes)

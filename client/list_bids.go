@@ -150,7 +150,7 @@ func (c *Client) verifyBidPage(ctx context.Context, gateway *endpoint, request *
 	var verifier proof.ReceiptVerifier
 	for _, message := range response.GetReceipts() {
 		id := convert.ReadFixed[bid.ID](new(convert.Reader), "bid_id", message.GetBidId()) // verifyReceipt reports a malformed one.
-		receipt, err := c.verifyReceipt(ctx, gateway, &verifier, message, network.Identity(request.GetTrader()), id)
+		receipt, err := c.selectRounds().verifyReceipt(ctx, gateway, &verifier, message, network.Identity(request.GetTrader()), id)
 		if err != nil {
 			return bidPage{}, err
 		} else if receipt.Round < round || receipt.Round > page.next.round {

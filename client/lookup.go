@@ -25,14 +25,21 @@ type Lookup struct {
 
 // LookupBid asks for the outcome of a submission, typically after an UnknownOutcomeError.
 func (c *Client) LookupBid(ctx context.Context, trader ed25519.PrivateKey, id bid.ID) (Lookup, error) {
+	return c.selectRounds().lookUpBid(ctx, trader, id)
+}
+
+func (c bidScope) lookUpBid(ctx context.Context, trader ed25519.PrivateKey, id bid.ID) (Lookup, error) {
 	if err := checkKey(trader); err != nil {
 		return Lookup{}, err
 	}
 	identity := network.GetIdentity(trader)
-	signature := network.Sign(trader, bid.ComputeLookupDigest(c.GetChain().MarketID, identity, id))
-	request := &tuvalov1.LookupBidRequest{Trader: identity[:], BidId: id[:], Signature: signature[:], IncludeReceivedAt: true}
-	lookup, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (Lookup, error) {
+	signature := network.Sign(trader, bid.ComputeLookupDigest(c.getBidChain().MarketID, identity, id))
+	request := &tuvalov1.LookupBidRequest{Auction: c.getAuctionName(), Trader: identity[:], BidId: id[:], Signature: signature[:], IncludeReceivedAt: true}
+	lookup, err := callNodes(ctx, c.Client, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (Lookup, error) {
 		response, err := gateway.bids.LookupBid(ctx, connect.NewRequest(request))
+		if err == nil {
+			err = c.checkAnsweredAuction(response.Msg.GetAuctionIdentity())
+		}
 		if err != nil {
 			return Lookup{}, err
 		}

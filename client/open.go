@@ -22,14 +22,14 @@ const (
 // before the trigger for the lowest latency. A call that waits costs next to nothing.
 func (e *Exchange) OpenRound(ctx context.Context, round network.Round) (*OpenedRound, error) {
 	var early *EarlyRound
-	if err := e.openRound(ctx, round, newThrottle(unlimited), func(opened *EarlyRound) { early = opened }); err != nil {
+	if err := e.openRound(ctx, e.client.selectRounds(), round, newThrottle(unlimited), func(opened *EarlyRound) { early = opened }); err != nil {
 		return nil, err
 	}
 	return early.addRelease(ctx)
 }
 
 // openRound either calls deliver once or fails.
-func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle *throttle, deliver func(*EarlyRound)) error {
+func (e *Exchange) openRound(ctx context.Context, scope bidScope, round network.Round, throttle *throttle, deliver func(*EarlyRound)) error {
 	ctx, cancel := e.client.bindContext(ctx)
 	defer cancel()
 	if err := e.waitForHorizon(ctx, round); err != nil {
@@ -47,7 +47,7 @@ func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle 
 		if isSingle {
 			gateways = e.client.bulkNodes.listGateways()[:1]
 		}
-		err := newOpening(e, entry, round, gateways, throttle).run(ctx, lastError, deliver)
+		err := newOpening(e, scope, entry, round, gateways, throttle).run(ctx, lastError, deliver)
 		if err == nil {
 			return nil
 		}

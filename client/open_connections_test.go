@@ -79,7 +79,7 @@ func TestValuesOfADistantGatewayFitTheInitialCongestionWindows(t *testing.T) {
 	exchange, err := c.NewExchange(n.ExchangeKey)
 	require.NoError(t, err)
 
-	live := newOpening(exchange, n.GetEntry(2), 2, c.bulkNodes.getMembers(network.RoleGateway), newThrottle(unlimited))
+	live := newOpening(exchange, c.selectRounds(), n.GetEntry(2), 2, c.bulkNodes.getMembers(network.RoleGateway), newThrottle(unlimited))
 	c.keyConnections.requested <- struct{}{}
 	wait.Until(t, wait.NewCheck("the connections are established", func() bool { return live.getRotation(live.gateways[0]) != nil }))
 	bids := make([]uint32, keyConnectionCount*maxWindowValues-1)

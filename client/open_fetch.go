@@ -99,7 +99,7 @@ func (f *fetcher) addParts(ctx context.Context, allowedBytes uint64) {
 
 func (f *fetcher) fetchRange(ctx context.Context, gateway *endpoint, firstIndex uint64, count int) (bidRange, error) {
 	target := &f.opening.target
-	message := &tuvalov1.GetSealedBidsRequest{Round: uint64(target.Round), FirstIndex: firstIndex, Count: uint32(count)}
+	message := &tuvalov1.GetSealedBidsRequest{Auction: f.opening.scope.getAuctionName(), Round: uint64(target.Round), FirstIndex: firstIndex, Count: uint32(count)}
 	request, err := newAuthorizedRequest(f.opening.exchange, gateway, message)
 	if err != nil {
 		return bidRange{}, err

@@ -50,6 +50,7 @@ func newConflictError(format string, values ...any) error {
 // One goroutine owns the state. The others perform I/O or computation, and send it events.
 type opening struct {
 	exchange *Exchange
+	scope    bidScope
 	entry    *network.ScheduleEntry
 	target   bid.Target
 	gateways []*endpoint
@@ -58,6 +59,8 @@ type opening struct {
 	// every use of the local clock here, it affects only the scheduling and never the result.
 	isLive      bool
 	triggerTime time.Time
+	// keyRound has that trigger. It is the round itself, or an auction's opening round.
+	keyRound network.Round
 	// roundKey is verified. verifier makes the watches check each value once.
 	roundKey *keypool.KeyFuture
 	verifier answerVerifier
@@ -85,13 +88,17 @@ type opening struct {
 	lastError timedError
 }
 
-func newOpening(e *Exchange, entry *network.ScheduleEntry, round network.Round, gateways []*endpoint, throttle *throttle) *opening {
+func newOpening(e *Exchange, scope bidScope, entry *network.ScheduleEntry, round network.Round, gateways []*endpoint, throttle *throttle) *opening {
 	o := &opening{
-		exchange: e, entry: entry, target: bid.NewTarget(e.client.GetChain().ID, entry.Epoch, round), gateways: gateways,
-		throttle: throttle, triggerTime: e.client.genesis.GetTriggerTime(round), roundKey: keypool.NewKeyFuture(),
+		exchange: e, scope: scope, keyRound: round, entry: entry, target: bid.NewTarget(e.client.GetChain().ID, entry.Epoch, round), gateways: gateways,
+		throttle: throttle, roundKey: keypool.NewKeyFuture(),
 		events: make(chan func() error, 64), table: newBidTable(), refused: refusals{},
 	}
-	o.verifier.keyCheck = newLazyVerifier(o.target.PublicKey, threshold.NewRoundPreimage(round))
+	keyPreimage := threshold.NewRoundPreimage(round)
+	if auction := scope.auction; auction != nil {
+		o.target, o.keyRound, keyPreimage = scope.getAuctionTarget(round), auction.OpeningRound, threshold.NewAuctionPreimage(auction.Identity)
+	}
+	o.triggerTime, o.verifier.keyCheck = e.client.genesis.GetTriggerTime(o.keyRound), newLazyVerifier(o.target.PublicKey, keyPreimage)
 	o.isLive = time.Since(o.triggerTime) < time.Second
 	throttle.isLive.Store(o.isLive)
 	if o.isLive {
@@ -104,7 +111,7 @@ func newOpening(e *Exchange, entry *network.ScheduleEntry, round network.Round, 
 func (o *opening) isUrgent() bool { return o.isLive && time.Since(o.triggerTime) < urgentDuration }
 
 func (o *opening) estimateTimeUntilDue() time.Duration {
-	return o.exchange.client.triggers.estimateTimeUntilDue(o.exchange.client.genesis, o.target.Round)
+	return o.exchange.client.triggers.estimateTimeUntilDue(o.exchange.client.genesis, o.keyRound)
 }
 
 // sendEvent makes the goroutine of run call handle. An error of handle ends the opening.
@@ -130,7 +137,9 @@ func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyR
 		o.tasks.Go(func() { o.watchGateway(ctx, gateway) })
 	}
 	o.tasks.Go(func() { o.checkClock(ctx) })
-	o.tasks.Go(func() { o.supplyOverdueRelease(ctx) })
+	if o.scope.auction == nil {
+		o.tasks.Go(func() { o.supplyOverdueRelease(ctx) })
+	}
 	if err := o.handleEvents(ctx, o.canDeliver); err != nil {
 		return err
 	}
@@ -255,7 +264,7 @@ func (o *opening) createResult() *EarlyRound {
 		Release: network.Release{Round: o.target.Round, Epoch: o.target.Epoch, Key: roundKey.Key},
 		Root:    o.evidence.root, BidSet: *o.bidSet, Bids: o.bids.opened,
 		AnchorStatus: o.evidence.GetStatus(), Anchor: o.evidence.Anchor, Denials: o.evidence.Denials,
-		decrypted: *o.bids, opener: roundKey.Opener,
+		decrypted: *o.bids, opener: roundKey.Opener, auction: o.scope.auction,
 	}}
 }
 
@@ -313,8 +322,11 @@ func (o *opening) handleOverdue() error {
 	if hasCurrentError {
 		attributes = append(attributes, "error", o.lastError.err)
 	}
+	if o.scope.auction != nil {
+		attributes = append(attributes, "auction", o.scope.auction.Name)
+	}
 	// The later rounds of OpenRounds wait for the oldest. A released round without errors is merely large.
-	isEarly := o.isCheckingClock.Load() || o.exchange.client.triggers.isOverdueOnlyLocally(o.exchange.client.genesis, o.target.Round)
+	isEarly := o.isCheckingClock.Load() || o.exchange.client.triggers.isOverdueOnlyLocally(o.exchange.client.genesis, o.keyRound)
 	if o.throttle.isOldest() && !isEarly && (hasCurrentError || o.release == nil) {
 		o.exchange.logWarning("a round is overdue and is being retried", o.describeMissingStep(), attributes...)
 	}

@@ -24,7 +24,7 @@ func TestFastClockMakesNoRoundOverdue(t *testing.T) {
 	status := &tuvalov1.NodeStatus{TriggeredRound: 3, TriggerAgeMs: new(uint64(0))}
 	c.triggers.recordObservation(c.genesis, newTriggerObservation(c.genesis, status, time.Now()))
 	expireTimer := func(round network.Round) {
-		require.NoError(t, newOpening(exchange, fixture.GetEntry(round), round, c.bulkNodes.getMembers(network.RoleGateway), newThrottle(unlimited)).handleOverdue())
+		require.NoError(t, newOpening(exchange, c.selectRounds(), fixture.GetEntry(round), round, c.bulkNodes.getMembers(network.RoleGateway), newThrottle(unlimited)).handleOverdue())
 	}
 	expireTimer(5)
 	require.Empty(t, warnings.String())

@@ -138,7 +138,7 @@ func (e *Exchange) OpenRoundsEarly(ctx context.Context, first network.Round) ite
 // openPendingRound closes pending.done once it has the round or a final error.
 func (e *Exchange) openPendingRound(ctx context.Context, round network.Round, pending *pendingRound) {
 	for {
-		err := e.openRound(ctx, round, pending.throttle, func(opened *EarlyRound) {
+		err := e.openRound(ctx, e.client.selectRounds(), round, pending.throttle, func(opened *EarlyRound) {
 			pending.opened = opened
 			close(pending.done)
 		})

@@ -56,6 +56,9 @@ func (o *opening) receiveRoundKey(ctx context.Context, encoded []byte) error {
 		if err := o.verifier.keyCheck.verify(key); err != nil {
 			return fmt.Errorf("%s is not the key of round %d in epoch %d: %w", key, o.target.Round, o.target.Epoch, err)
 		}
+		if o.scope.auction != nil {
+			return nil
+		}
 		digest := o.exchange.client.GetChain().ComputeReleaseDigest(o.target.Epoch, o.target.Round, key)
 		o.verifier.signatureCheck = newLazyVerifier(o.target.PublicKey, threshold.NewReleasePreimage(digest))
 		o.tasks.Go(o.verifier.signatureCheck.prepare)
@@ -76,7 +79,7 @@ func (o *opening) setRoundKey(ctx context.Context, key network.G2, verifyKey fun
 	if err := cmp.Or(verification.Wait(), err); err != nil {
 		return err
 	}
-	o.exchange.client.triggers.recordRelease(o.target.Round)
+	o.exchange.client.triggers.recordRelease(o.keyRound)
 	o.roundKey.Resolve(keypool.RoundKey{Key: key, Opener: opener})
 	o.throttle.isKeySet.Store(true)
 	o.sendEvent(ctx, o.deriver.handleRoundKey)
@@ -89,7 +92,11 @@ func (o *opening) verifyRelease(release network.Release) error {
 	if o.verifier.release != nil && *o.verifier.release == release {
 		return nil
 	}
-	if !o.isReleaseOfRoundKey(release) {
+	if auction := o.scope.auction; auction != nil {
+		if err := auction.VerifyRelease(o.target.NetworkID, &release); err != nil {
+			return markInvalid(err)
+		}
+	} else if !o.isReleaseOfRoundKey(release) {
 		if err := o.exchange.client.verifyRelease(o.entry, o.target.Round, &release); err != nil {
 			return err
 		}
@@ -115,7 +122,7 @@ func (o *opening) isReleaseOfRoundKey(release network.Release) bool {
 func (o *opening) addRegistryDecision(ctx context.Context, set proof.BidSet) {
 	o.verifier.anchorQuery.Do(func() {
 		// A silent minority of the registry must not delay the next round. Its silence only leaves this one undecided.
-		answer, _ := o.exchange.client.askRegistry(ctx, o.entry, set.Round, o.exchange.client.genesis.GetPeriod()/2)
+		answer, _ := o.scope.askRegistry(ctx, o.entry, set.Round, o.exchange.client.genesis.GetPeriod()/2)
 		if answer.Anchor == nil || answer.Anchor.BidSet == set {
 			o.sendEvent(ctx, func() error { o.addEvidence(&roundEvidence{o.evidence.root, answer.Decision}); return nil })
 		}

@@ -51,7 +51,7 @@ func (o *opening) watchGateway(ctx context.Context, gateway *endpoint) {
 }
 
 func (o *opening) readWatch(ctx context.Context, gateway, connection *endpoint) error {
-	request, err := newAuthorizedRequest(o.exchange, gateway, &tuvalov1.WatchOpeningRequest{Round: uint64(o.target.Round)})
+	request, err := newAuthorizedRequest(o.exchange, gateway, &tuvalov1.WatchOpeningRequest{Auction: o.scope.getAuctionName(), Round: uint64(o.target.Round)})
 	if err != nil {
 		return err
 	}
@@ -65,6 +65,9 @@ func (o *opening) readWatch(ctx context.Context, gateway, connection *endpoint) 
 	var set *proof.SignedBidSet
 	for stream.Receive() {
 		message := stream.Msg()
+		if err := o.scope.checkAnsweredAuction(message.GetAuctionIdentity()); err != nil {
+			return err
+		}
 		if message.GetBidCount() > maxRoundBids || message.GetByteCount() > message.GetBidCount()*uint64(bid.MaxSealedSize) {
 			return markInvalid(fmt.Errorf("no round has %d bids of %d bytes", message.GetBidCount(), message.GetByteCount()))
 		}
@@ -101,7 +104,7 @@ func (o *opening) verifyBidSet(ctx context.Context, gateway *endpoint, message *
 	if set.Round != o.target.Round || set.BidCount > maxRoundBids {
 		return nil, markInvalid(fmt.Errorf("bid set has %d bids of round %d, expected round %d", set.BidCount, set.Round, o.target.Round))
 	}
-	return &set, o.exchange.client.verifyGatewayAnswer(ctx, gateway, set.Gateway, set.Verify)
+	return &set, o.scope.verifyBidAnswer(ctx, gateway, set.Gateway, set.Verify)
 }
 
 // handleSize notes how many bids gateway holds, and its bid set if the round has closed there.
@@ -136,16 +139,16 @@ func (o *opening) receiveEvidence(ctx context.Context, gateway *endpoint, rootMe
 	} else {
 		evidence.Denials = convert.Map(denials, reader.ReadVote)
 	}
-	root, client := &evidence.root, o.exchange.client
+	root, client := &evidence.root, o.scope
 	switch {
 	case reader.Err != nil:
 		return markInvalid(reader.Err)
-	case root.MayBeIncomplete && !client.options.AcceptIncomplete:
+	case root.MayBeIncomplete && !client.options.AcceptIncomplete && client.auction == nil:
 		return markInvalid(ErrIncomplete)
 	case set == nil || root.Round != set.Round || root.BidCount != set.BidCount || root.Root != set.Root:
 		return markInvalid(errors.New("the signed root is not that of the gateway's bid set"))
 	}
-	if err := client.verifyGatewayAnswer(ctx, gateway, root.Gateway, root.Verify); err != nil {
+	if err := client.verifyBidAnswer(ctx, gateway, root.Gateway, root.Verify); err != nil {
 		return err
 	}
 	if root.MayBeIncomplete {
@@ -156,7 +159,7 @@ func (o *opening) receiveEvidence(ctx context.Context, gateway *endpoint, rootMe
 		}
 	}
 	if evidence.Anchor != nil {
-		if err := evidence.Anchor.VerifyBidSet(client.GetChain(), o.entry, set.BidSet); err != nil {
+		if err := evidence.Anchor.VerifyBidSet(client.getBidChain(), o.entry, set.BidSet); err != nil {
 			return markInvalid(err)
 		}
 	} else if err := client.verifyDenials(o.entry, set.Round, evidence.Denials); err != nil {

@@ -103,7 +103,7 @@ func (c *Client) startKeyPool() *keypool.Pool {
 // computeAtGateway names the bids by index, since a gateway holds their decoded points.
 func (o *opening) computeAtGateway(ctx context.Context, gateway *endpoint, bidIndexes []uint32, sequence uint32) ([]byte, error) {
 	indexes := convert.Map(bidIndexes, func(index uint32) uint64 { return uint64(index) })
-	message := &tuvalov1.GetPairingValuesRequest{Round: uint64(o.target.Round), Indexes: indexes, Sequence: sequence}
+	message := &tuvalov1.GetPairingValuesRequest{Auction: o.scope.getAuctionName(), Round: uint64(o.target.Round), Indexes: indexes, Sequence: sequence}
 	request, err := newAuthorizedRequest(o.exchange, gateway, message)
 	if err != nil {
 		return nil, err
@@ -132,7 +132,9 @@ type openerSession struct {
 
 // encodeOpenerRound takes a nil roundKey before the trigger.
 func encodeOpenerRound(target *bid.Target, roundKey []byte) *tuvalov1.OpenerRound {
-	return &tuvalov1.OpenerRound{NetworkId: target.NetworkID[:], Round: uint64(target.Round), EpochHash: target.EpochHash[:], RoundKey: roundKey}
+	return &tuvalov1.OpenerRound{
+		NetworkId: target.NetworkID[:], Round: uint64(target.Round), EpochHash: target.EpochHash[:], RoundKey: roundKey, IsAuction: target.IsAuction,
+	}
 }
 
 func (s *openerSession) describeRound() *tuvalov1.OpenerRound {

@@ -40,13 +40,15 @@ type OpenedRound struct {
 
 	decrypted decryptedBids
 	opener    *bid.Opener
+	// auction is set for a closing round.
+	auction *proof.Auction
 }
 
 // GetSealedBid returns the sealed form of Bids[index]. It encrypts the payload again instead
 // of keeping a second copy, so it fails if the caller has reordered Bids or changed the payload.
 func (r *OpenedRound) GetSealedBid(index int) (*bid.Sealed, error) {
 	if count := min(len(r.decrypted.bids), len(r.Bids)); index < 0 || index >= count {
-		return nil, fmt.Errorf("index is %d, but round %d has %d bids", index, r.Release.Round, count)
+		return nil, fmt.Errorf("index is %d, but round %d has %d bids", index, r.BidSet.Round, count)
 	}
 	data := r.decrypted.getBuffer(uint32(index))
 	if used := r.decrypted.keys[index]; used.isDecrypted {
@@ -54,7 +56,7 @@ func (r *OpenedRound) GetSealedBid(index int) (*bid.Sealed, error) {
 	}
 	sealed, err := bid.Parse(data)
 	if err == nil && sealed.ComputeHash() != r.Bids[index].Hash {
-		return nil, fmt.Errorf("bid %d of round %d was moved or modified after it was opened", index, r.Release.Round)
+		return nil, fmt.Errorf("bid %d of round %d was moved or modified after it was opened", index, r.BidSet.Round)
 	}
 	return sealed, err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -20,18 +21,18 @@ const maxCachedSealers = 64
 // sealerCache shares each round's sealer, whose set-up costs a pairing, among all traders.
 type sealerCache struct {
 	mutex   sync.Mutex
-	sealers map[network.Round]func() (*bid.Sealer, error)
+	sealers map[bid.Target]func() (*bid.Sealer, error)
 }
 
 func (s *sealerCache) getSealer(target bid.Target, marketID network.Hash) (*bid.Sealer, error) {
 	s.mutex.Lock()
-	create := s.sealers[target.Round]
+	create := s.sealers[target]
 	if create == nil {
 		if len(s.sealers) == maxCachedSealers {
-			delete(s.sealers, slices.Min(slices.Collect(maps.Keys(s.sealers))))
+			delete(s.sealers, slices.MinFunc(slices.Collect(maps.Keys(s.sealers)), func(a, b bid.Target) int { return cmp.Compare(a.Round, b.Round) }))
 		}
 		create = sync.OnceValues(func() (*bid.Sealer, error) { return bid.NewMarketSealer(target, marketID) })
-		s.sealers[target.Round] = create
+		s.sealers[target] = create
 	}
 	s.mutex.Unlock()
 	return create()
@@ -44,7 +45,7 @@ func (c *Client) Prepare(ctx context.Context, trader ed25519.PrivateKey, round n
 	if err := checkKey(trader); err != nil {
 		return nil, err
 	}
-	sealer, err := c.fetchSealer(ctx, round)
+	sealer, err := c.selectRounds().fetchSealer(ctx, round)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +64,11 @@ func (c *Client) markIfDue(ctx context.Context, prepared *bid.Encapsulation, rou
 	return prepared.WithDueCheck(func() bool { return c.triggers.isDueNow(c.genesis, round) }), nil
 }
 
-func (c *Client) fetchSealer(ctx context.Context, round network.Round) (*bid.Sealer, error) {
+func (c bidScope) fetchSealer(ctx context.Context, round network.Round) (*bid.Sealer, error) {
+	if c.auction != nil {
+		// A closing round may be far beyond the schedule, and c.auction older than the version that has it.
+		return c.sealers.getSealer(c.getAuctionTarget(round), c.auction.Identity)
+	}
 	entry, err := c.GetScheduleEntry(ctx, round)
 	if err != nil {
 		return nil, err
@@ -73,13 +78,17 @@ func (c *Client) fetchSealer(ctx context.Context, round network.Round) (*bid.Sea
 
 // Seal encrypts payload to round under a new bid ID. It reuses a recent encapsulation of the trader for that round.
 func (c *Client) Seal(ctx context.Context, trader ed25519.PrivateKey, round network.Round, payload []byte) (*bid.Sealed, error) {
+	return c.selectRounds().sealPayload(ctx, trader, round, payload)
+}
+
+func (c bidScope) sealPayload(ctx context.Context, trader ed25519.PrivateKey, round network.Round, payload []byte) (*bid.Sealed, error) {
 	if len(payload) > bid.MaxPayloadSize {
 		return nil, &RefusalError{Reason: ErrOversized, Message: fmt.Sprintf("payload has %d bytes, expected at most %d", len(payload), bid.MaxPayloadSize)}
 	}
 	if err := checkKey(trader); err != nil {
 		return nil, err
 	}
-	key := encapsulationKey{sha256.Sum256(trader), round}
+	key := encapsulationKey{sha256.Sum256(trader), round, c.getAuctionIdentity()}
 	encapsulate := c.encapsulations.getEntry(key)
 	if encapsulate == nil {
 		sealer, err := c.fetchSealer(ctx, round)
@@ -107,8 +116,9 @@ type encapsulationCache struct {
 
 type encapsulationKey struct {
 	// keyHash, unlike the private key, is harmless if a Client is printed.
-	keyHash [sha256.Size]byte
-	round   network.Round
+	keyHash         [sha256.Size]byte
+	round           network.Round
+	auctionIdentity network.Hash
 }
 
 const maxCachedEncapsulations = 1 << 15

@@ -37,9 +37,15 @@ func (c *Client) submitAt(ctx context.Context, sealed *bid.Sealed, position *Pos
 		tracked.AddWrittenCopies(1) // An earlier process may have sent it.
 	}
 	sealed.AddPendingSubmissions(1)
-	receipt, err := c.submitUnlessExposed(ctx, tracked, position)
+	var receipt *proof.Receipt
+	scope, err := c.fetchScope(ctx, sealed)
+	if err != nil {
+		err = convertMissingAuction(ctx, err)
+	} else {
+		receipt, err = scope.submitUnlessExposed(ctx, tracked, position)
+	}
 	if refusal, isRefused := errors.AsType[*RefusalError](err); isRefused && refusal.isExposure && tracked.HasWrittenCopies() {
-		receipt, err = c.resubmitIfIncluded(ctx, tracked)
+		receipt, err = scope.resubmitIfIncluded(ctx, tracked)
 	}
 	unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err)
 	if isUnknown {
@@ -78,10 +84,10 @@ func hasRefusalReason(err error) bool {
 }
 
 // resubmitIfIncluded settles a bid of a due round that an earlier copy may have stored. The query has only its hash.
-func (c *Client) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
+func (c bidScope) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
 	isIncluded, inclusion, err := c.fetchInclusion(ctx, sealed.Round, sealed.ComputeHash(), true)
 	// The absence of another market's bid from this market's round says nothing.
-	if chain := c.GetChain(); !isIncluded && sealed.VerifySignature(chain.MarketID) != nil {
+	if chain := c.getBidChain(); !isIncluded && sealed.VerifySignature(chain.MarketID) != nil {
 		return nil, &RefusalError{Reason: ErrBadSignature, Message: fmt.Sprintf("the bid is not signed for market %q; it was not sent", chain.GetMarketName())}
 	}
 	err = hideOtherOutcome(ctx, err)
@@ -104,7 +110,7 @@ func (c *Client) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*p
 	return receipt, err
 }
 
-func (c *Client) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed, position *Position) (*proof.Receipt, error) {
+func (c bidScope) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed, position *Position) (*proof.Receipt, error) {
 	if sealed.IsUnsent() {
 		isDue, err := false, c.refreshObservation(ctx)
 		if err == nil {
@@ -187,7 +193,7 @@ func hideOtherOutcome(ctx context.Context, err error) error {
 	return err
 }
 
-func (c *Client) verifyReceipt(
+func (c bidScope) verifyReceipt(
 	ctx context.Context, gateway *endpoint, verifier *proof.ReceiptVerifier,
 	message *tuvalov1.Receipt, trader network.Identity, id bid.ID,
 ) (*proof.Receipt, error) {
@@ -198,6 +204,7 @@ func (c *Client) verifyReceipt(
 	if receipt.Trader != trader || receipt.BidID != id {
 		return nil, markInvalid(errors.New("receipt is for another trader or bid ID"))
 	}
+	receipt.AuctionIdentity = c.getAuctionIdentity()
 	verify := func(chain *network.Chain) error { return verifier.VerifyReceipt(chain, &receipt) }
 	return &receipt, c.verifyGatewayAnswer(ctx, gateway, receipt.Gateway, verify)
 }

@@ -32,6 +32,14 @@ func GetAnchorStatus(anchor *Anchor, denials Denials) AnchorStatus {
 	return Undecided
 }
 
+// Combine returns the status of two bid sets together.
+func (s AnchorStatus) Combine(other AnchorStatus) AnchorStatus {
+	if s == Anchored || other == Unanchored {
+		return other
+	}
+	return s
+}
+
 // Denials are the statements of registry nodes that they have countersigned no bid set of a
 // market's round, and never will. They are indexed like the signatures of an Anchor.
 type Denials []network.Vote

@@ -43,6 +43,9 @@ type Audit struct {
 	// LostAnchor is as in an Inclusion.
 	LostAnchor *Anchor
 
+	// auctionIdentity is set for a closing round.
+	auctionIdentity network.Hash
+
 	chain *network.Chain
 	tree  *BidTree
 	// times are those that readBatches has seen so far.
@@ -55,10 +58,14 @@ func (a *Audit) GetChain() *network.Chain { return a.chain }
 // CheckReceipt verifies receipt and reports whether the round holds its bid. If it does not, the
 // receipt and the export together show that the gateways dropped an acknowledged bid.
 func (a *Audit) CheckReceipt(receipt *Receipt) (included bool, err error) {
-	if receipt.Round != a.Round {
+	if receipt.AuctionIdentity != a.auctionIdentity {
+		return false, fmt.Errorf("receipt for bid %s is for other bids than those of the export: its auction_identity differs", receipt.BidID)
+	} else if receipt.Round != a.Round {
 		return false, fmt.Errorf("receipt for bid %s is for round %d, expected %d", receipt.BidID, receipt.Round, a.Round)
 	}
-	if err := receipt.Verify(a.chain); err != nil {
+	withoutIdentity := *receipt // a.chain selects any auction.
+	withoutIdentity.AuctionIdentity = network.Hash{}
+	if err := withoutIdentity.Verify(a.chain); err != nil {
 		return false, err
 	}
 	return a.HasBid(receipt.BidHash), nil
@@ -82,8 +89,11 @@ func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, 
 // It opens the bids on all cores and keeps only their hashes. It calls visit for each of them on the
 // calling goroutine, in commit order. They are the round's bids only if the result has no error.
 func AuditMarketRound(ctx context.Context, chain *network.Chain, input io.Reader, visit func(AuditedBid) error) (*Audit, error) {
-	openBatch := func(_ context.Context, batch AuditBatch) ([]bid.Result, error) { return batch.OpenLocally() }
-	return AuditMarketRoundWith(ctx, chain, input, openBatch, visit)
+	return AuditMarketRoundWith(ctx, chain, input, openLocally, visit)
+}
+
+func openLocally(_ context.Context, batch AuditBatch) ([]bid.Result, error) {
+	return batch.OpenLocally()
 }
 
 // AuditBatch is up to 1,024 bids of Target, with its verified round key.
@@ -117,12 +127,20 @@ func AuditMarketRoundWith(ctx context.Context, chain *network.Chain, input io.Re
 	if err != nil {
 		return nil, err
 	}
+	if err := audit.openBids(ctx, lines, emptyBatch, openBatch, visit); err != nil {
+		return nil, err
+	}
+	return audit, nil
+}
+
+// openBids opens and visits the bids in lines, and checks that they are those of the bid set.
+func (a *Audit) openBids(ctx context.Context, lines io.Reader, emptyBatch *AuditBatch, openBatch BatchOpener, visit func(AuditedBid) error) error {
 	var hashes []network.Hash
-	err = runPipeline(ctx, func(submit submitFunc[[]AuditedBid]) error {
-		return audit.readBatches(lines, func(firstIndex uint64, batch [][]byte) error {
-			times := audit.times
+	err := runPipeline(ctx, func(submit submitFunc[[]AuditedBid]) error {
+		return a.readBatches(lines, func(firstIndex uint64, batch [][]byte) error {
+			times := a.times
 			return submit(func() ([]AuditedBid, error) {
-				bids, err := audit.openLines(ctx, openBatch, *emptyBatch, firstIndex, batch)
+				bids, err := a.openLines(ctx, openBatch, *emptyBatch, firstIndex, batch)
 				for offset := range bids {
 					bids[offset].ReceivedAt = times.GetTime(firstIndex + uint64(offset))
 				}
@@ -139,40 +157,63 @@ func AuditMarketRoundWith(ctx context.Context, chain *network.Chain, input io.Re
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	timesErr := audit.checkTimes(hashes)
+	timesErr := a.checkTimes(hashes)
 	tree := NewBidTree(hashes)
-	if err := tree.ComputeBidSet(audit.Round).checkEqual(audit.BidSet, "its signed bid set"); err != nil {
-		return nil, fmt.Errorf("the export was altered: %w", err)
+	if err := tree.ComputeBidSet(a.Round).checkEqual(a.BidSet, "its signed bid set"); err != nil {
+		return fmt.Errorf("the export was altered: %w", err)
 	}
-	if err := cmp.Or(tree.CheckDistinct(audit.Round), timesErr); err != nil {
-		return nil, err
+	if err := cmp.Or(tree.CheckDistinct(a.Round), timesErr); err != nil {
+		return err
 	}
-	audit.tree = tree
-	return audit, nil
+	a.tree = tree
+	return nil
 }
 
 // readExportHeader also returns the rest of input, which starts with the header's newline.
 func readExportHeader(input io.Reader) (_ *exportedRound, lines io.Reader, _ error) {
-	stream := newJSONStream(input, maxRecordSize)
 	var header exportHeader
-	if err := stream.readValue(&header); err != nil {
+	lines, err := readHeader(input, &header)
+	if err != nil {
 		return nil, nil, fmt.Errorf("expected a round export: %w", err)
 	} else if header.Round == nil {
 		return nil, nil, errors.New(`expected a round export: field "round_export" is missing`)
 	}
+	return header.Round, lines, nil
+}
+
+func readHeader(input io.Reader, header any) (lines io.Reader, _ error) {
+	stream := newJSONStream(input, maxRecordSize)
+	err := stream.readValue(header)
 	stream.input.N = 1 << 62
-	return header.Round, io.MultiReader(stream.decoder.Buffered(), &stream.input), nil
+	return io.MultiReader(stream.decoder.Buffered(), &stream.input), err
+}
+
+func checkExportHeader(chain *network.Chain, formatVersion int, networkID network.Hash) error {
+	if formatVersion != ExportFormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d", formatVersion, ExportFormatVersion)
+	} else if networkID != chain.ID {
+		return fmt.Errorf("network_id is %s, but the genesis has ID %s", networkID, chain.ID)
+	}
+	return nil
+}
+
+// verifySignedSet checks a gateway's two statements of the same bids. lost may be nil.
+func verifySignedSet(chain *network.Chain, entry *network.ScheduleEntry, set SignedBidSet, root BidRoot, lost *Anchor) error {
+	stated := BidSet{Round: root.Round, BidCount: root.BidCount, Root: root.Root, OrderHash: set.OrderHash}
+	err := errors.Join(set.Verify(chain), root.Verify(chain), set.checkEqual(stated, "the signed root"))
+	if err == nil && lost != nil {
+		return lost.VerifyLost(chain, entry, root)
+	}
+	return err
 }
 
 // verify also returns a batch of the round that has no bids.
 func (e *exportedRound) verify(chain *network.Chain) (*Audit, *AuditBatch, error) {
-	switch {
-	case e.FormatVersion != ExportFormatVersion:
-		return nil, nil, fmt.Errorf("format_version is %d, expected %d", e.FormatVersion, ExportFormatVersion)
-	case e.NetworkID != chain.ID:
-		return nil, nil, fmt.Errorf("network_id is %s, but the genesis has ID %s", e.NetworkID, chain.ID)
+	switch err := checkExportHeader(chain, e.FormatVersion, e.NetworkID); {
+	case err != nil:
+		return nil, nil, err
 	case e.Proof.IncompleteRoot != nil:
 		return nil, nil, errors.New(`the proof has the field "incomplete_root", but an export states that in "root"`)
 	case e.BidSet.Round != e.Proof.Release.Round:
@@ -184,11 +225,7 @@ func (e *exportedRound) verify(chain *network.Chain) (*Audit, *AuditBatch, error
 	}
 	opening, err := e.Proof.Verify(chain, entry)
 	if err == nil {
-		stated := BidSet{Round: e.Root.Round, BidCount: e.Root.BidCount, Root: e.Root.Root, OrderHash: e.BidSet.OrderHash}
-		err = errors.Join(e.BidSet.Verify(chain), e.Root.Verify(chain), e.BidSet.checkEqual(stated, "the signed root"))
-	}
-	if err == nil && e.LostAnchor != nil {
-		err = e.LostAnchor.VerifyLost(chain, entry, e.Root)
+		err = verifySignedSet(chain, entry, e.BidSet, e.Root, e.LostAnchor)
 	}
 	if err == nil && opening.Anchored {
 		err = e.BidSet.checkEqual(*opening.BidSet, "the anchor")

@@ -1,9 +1,11 @@
 package proof
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -39,6 +41,8 @@ type BidEvidence struct {
 	// Sealed is the result of bid.Sealed.Bytes. Once the round is due, it is as sensitive as the payload.
 	Sealed  HexBytes         `json:"sealed,omitempty"`
 	Release *network.Release `json:"release,omitempty"`
+	// Auction has the terms of an auction's bid. Its proof replaces Release.
+	Auction *Auction `json:"auction,omitempty"`
 }
 
 // Verify checks each part, and that all are about the same bid.
@@ -50,7 +54,11 @@ func (e *BidEvidence) Verify(chain *network.Chain) (finding Finding, err error) 
 			return Finding{}, err
 		}
 	}
-	if e.Sealed != nil {
+	if finding.AuctionIdentity, err = e.findAuctionIdentity(); err == nil && e.Auction != nil {
+		finding.Auction, finding.chain, err = e.Auction.Verify(finding.chain)
+		finding.Kind, finding.Round = FindingAuction, e.Auction.OpeningRound
+	}
+	if err == nil && e.Sealed != nil {
 		err = finding.addSealedBid(e.Sealed)
 	}
 	if err == nil && e.Receipt != nil {
@@ -62,12 +70,48 @@ func (e *BidEvidence) Verify(chain *network.Chain) (finding Finding, err error) 
 	if err == nil && e.Release != nil {
 		err = finding.addRelease(entry, e.Release)
 	}
+	if err == nil && finding.Auction != nil && finding.BidHash != (network.Hash{}) {
+		err = finding.checkAuctionBid()
+	}
 	if err != nil {
 		return Finding{}, err
 	} else if finding.AssumesSortedLeaves {
 		return finding, newUnprovenAbsenceError(finding.Round)
 	}
 	return finding, nil
+}
+
+// findAuctionIdentity fails unless all parts are about one auction, or all about a round.
+func (e *BidEvidence) findAuctionIdentity() (network.Hash, error) {
+	var identities []network.Hash
+	if e.Auction != nil {
+		identities = append(identities, e.Auction.Identity)
+	}
+	if e.Receipt != nil {
+		identities = append(identities, e.Receipt.AuctionIdentity)
+	}
+	if e.Inclusion != nil {
+		identities = append(identities, e.Inclusion.AuctionIdentity)
+	}
+	if e.Release != nil {
+		identities = append(identities, network.Hash{})
+	}
+	if identities = slices.Compact(identities); len(identities) > 1 {
+		return network.Hash{}, errors.New("the parts of the evidence are not all about the same auction")
+	}
+	return cmp.Or(identities...), nil
+}
+
+// checkAuctionBid also opens the sealed bid, if the auction has its proof.
+func (f *Finding) checkAuctionBid() error {
+	target, err := f.Auction.GetTarget(f.chain.ID, f.Round)
+	if err != nil || f.Sealed == nil {
+		return err
+	}
+	if err := errors.Join(target.CheckBid(f.Sealed), f.Sealed.VerifySignature(f.AuctionIdentity)); err != nil || f.Auction.Proof == nil {
+		return err
+	}
+	return f.openSealedBid(target, f.Auction.Proof.Release.Key)
 }
 
 func (f *Finding) addSealedBid(data []byte) (err error) {
@@ -94,6 +138,10 @@ func (f *Finding) addInclusion(inclusion *Inclusion) error {
 	if isNamed && inclusion.BidHash != f.BidHash {
 		return fmt.Errorf("the inclusion proof is for bid hash %s, expected %s", inclusion.BidHash, f.BidHash)
 	}
+	// A bid is trivially absent from the bids of anything but its own round or auction.
+	if f.Sealed != nil && (f.Sealed.IsAuction() || f.AuctionIdentity != network.Hash{}) && f.Sealed.VerifySignature(f.AuctionIdentity) != nil {
+		return errors.New("the inclusion proof is not about the auction or the round of the sealed bid")
+	}
 	included, err := inclusion.Verify(f.chain, f.Round, f.BidHash)
 	f.Kind, f.Included, f.BidCount, f.BidRoot = FindingInclusion, &included, &root.BidCount, root.Root
 	f.AssumesSortedLeaves = !included && !inclusion.HasAllLeaves()
@@ -117,7 +165,11 @@ func (f *Finding) addRelease(entry *network.ScheduleEntry, release *network.Rele
 	if err := errors.Join(VerifyRelease(f.chain, entry, release), f.Sealed.VerifySignature(f.chain.MarketID)); err != nil {
 		return err
 	}
-	opener, err := bid.NewOpener(bid.NewTarget(f.chain.ID, entry.Epoch, f.Round), release.Key)
+	return f.openSealedBid(bid.NewTarget(f.chain.ID, entry.Epoch, f.Round), release.Key)
+}
+
+func (f *Finding) openSealedBid(target bid.Target, key network.G2) error {
+	opener, err := bid.NewOpener(target, key)
 	if err != nil {
 		return err
 	}

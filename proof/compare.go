@@ -20,7 +20,7 @@ type roundFacts struct {
 	exportedBids BidSet
 }
 
-// CompareFiles verifies two proof files or two round exports for the market that chain selects, and reports whether fresh shows
+// CompareFiles verifies two proof files or two exports for the market that chain selects, and reports whether fresh shows
 // more than saved: further rounds, signers, anchors or denials. If so, fresh also shows all that saved does. If not, saved has the
 // same rounds, and shows all that fresh does. In any other case the result is an error.
 func CompareFiles(ctx context.Context, chain *network.Chain, saved, fresh io.Reader) (showsMore bool, _ error) {
@@ -90,6 +90,10 @@ func readFacts(ctx context.Context, chain *network.Chain, input io.Reader) iter.
 			yield(readExportFacts(chain, buffered))
 			return
 		}
+		if auctionExportPattern.Match(start) {
+			yieldAuctionFacts(chain, buffered, yield)
+			return
+		}
 		errStopped := errors.New("the caller has stopped")
 		_, err := VerifyMarketFile(ctx, chain, buffered, func(opening *Opening, _ Progress) error {
 			if !yield(&roundFacts{Opening: *opening}, nil) {
@@ -115,7 +119,25 @@ func readExportFacts(chain *network.Chain, input io.Reader) (*roundFacts, error)
 	if err := audit.checkSealedBids(lines); err != nil {
 		return nil, err
 	}
+	return newExportFacts(audit), nil
+}
+
+// yieldAuctionFacts yields the closing rounds. The auction's key tells them from other rounds of those numbers.
+func yieldAuctionFacts(chain *network.Chain, input io.Reader, yield func(*roundFacts, error) bool) {
+	audit, err := readAuctionExport(chain, input, func(set *Audit, _ *AuditBatch, lines io.Reader) error { return set.checkSealedBids(lines) })
+	if err != nil {
+		yield(nil, err)
+		return
+	}
+	for _, set := range audit.Sets {
+		if !yield(newExportFacts(set), nil) {
+			return
+		}
+	}
+}
+
+func newExportFacts(audit *Audit) *roundFacts {
 	facts := &roundFacts{*audit.Opening, audit.BidSet}
-	facts.MayBeIncomplete, facts.LostAnchor = audit.SignedRoot.MayBeIncomplete, audit.LostAnchor
-	return facts, nil
+	facts.Round, facts.MayBeIncomplete, facts.LostAnchor = audit.Round, audit.SignedRoot.MayBeIncomplete, audit.LostAnchor
+	return facts
 }

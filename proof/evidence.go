@@ -18,6 +18,8 @@ const (
 	FindingInclusion FindingKind = "inclusion"
 	FindingReceipt   FindingKind = "receipt"
 	FindingRelease   FindingKind = "release"
+	// FindingAuction is the history of an auction. Its Round is the opening round.
+	FindingAuction FindingKind = "auction"
 	// FindingUnsigned is an entry that shows nothing, such as a refusal among receipts.
 	FindingUnsigned FindingKind = "unsigned"
 )
@@ -26,6 +28,10 @@ const (
 type Finding struct {
 	Kind  FindingKind   `json:"kind"`
 	Round network.Round `json:"round"`
+	// AuctionIdentity is set if the finding is about an auction, of which Round is then a closing round.
+	AuctionIdentity network.Hash `json:"auction_identity,omitzero"`
+	// Auction is set if the evidence has the auction's history.
+	Auction *Auction `json:"auction,omitempty"`
 	// Anchored is true if the evidence shows that the round's bids were fixed before its trigger time.
 	Anchored bool `json:"anchored"`
 	// AnchorStatus is what this evidence shows, so it is Undecided for an unanchored round that was saved without its denials.
@@ -66,7 +72,7 @@ type Finding struct {
 func (f *Finding) GetChain() *network.Chain { return f.chain }
 
 // VerifyEvidence verifies any saved evidence offline: a proof file, a round export, a response of GetProofs or GetRound, an
-// inclusion proof or receipts, from the CLI, either SDK or the HTTP API. A receipt or a response can need more rosters in chain than the genesis.
+// inclusion proof, receipts, or the history or export of an auction, from the CLI, either SDK or the HTTP API. A receipt or a response can need more rosters in chain than the genesis.
 //
 // chain must select a named market by its ID, or hold the rosters that resolve its name.
 // It calls visit for each finding that has a signature. The evidence as a whole is valid only if the result is nil.

@@ -41,6 +41,15 @@ type EvidenceSet struct {
 	exports         map[network.Round]exportedBids
 	hasAllSavedBids bool
 	absences        absenceTracker
+	// auctions has a set for the statements about each auction, whose closing rounds are not the rounds of those numbers.
+	auctions map[network.Hash]*EvidenceSet
+	// finalAuction is such a set's first finding that shows a lock or a cancellation.
+	finalAuction *statedAuction
+}
+
+type statedAuction struct {
+	fileName string
+	*Auction
 }
 
 type postponedBid struct {
@@ -70,7 +79,7 @@ type exportedBids struct {
 // NewEvidenceSet returns a set for fileCount files of the market that chain selects. It calls visit for each
 // finding. The evidence is valid only if every AddFile, and then Finish, returns nil.
 func NewEvidenceSet(chain *network.Chain, fileCount int, visit func(fileName string, finding Finding) error) *EvidenceSet {
-	set := &EvidenceSet{chain: chain, longestChain: chain, visit: visit, absences: absenceTracker{}}
+	set := &EvidenceSet{chain: chain, longestChain: chain, visit: visit, absences: absenceTracker{}, auctions: map[network.Hash]*EvidenceSet{}}
 	set.memberships, set.exports = map[network.Round]map[network.Hash]statedMembership{}, map[network.Round]exportedBids{}
 	if fileCount > 1 {
 		set.rounds = map[network.Round]statedBids{}
@@ -102,6 +111,8 @@ func (s *EvidenceSet) AddFile(ctx context.Context, fileName string, input io.Rea
 		})
 	case exportPattern.Match(start):
 		err = s.addExport(ctx, fileName, buffered)
+	case auctionExportPattern.Match(start):
+		err = s.addAuctionExport(ctx, fileName, buffered)
 	default:
 		err = s.addSavedBids(ctx, fileName, buffered)
 	}
@@ -126,7 +137,48 @@ func (s *EvidenceSet) Finish() error {
 	if len(s.entries) > 0 && !s.hasFinding {
 		return errNoEvidence
 	}
-	return s.absences.checkAbsences()
+	err := s.absences.checkAbsences()
+	for _, subset := range s.auctions {
+		err = cmp.Or(err, subset.absences.checkAbsences())
+	}
+	return err
+}
+
+// selectStatements returns the set that compares the statements about the auction with identity, or about rounds if that is zero.
+func (s *EvidenceSet) selectStatements(identity network.Hash) *EvidenceSet {
+	if identity == (network.Hash{}) {
+		return s
+	}
+	if s.auctions[identity] == nil {
+		s.auctions[identity] = NewEvidenceSet(s.chain, 2, nil)
+	}
+	return s.auctions[identity]
+}
+
+func (s *EvidenceSet) addAuctionExport(ctx context.Context, fileName string, input io.Reader) error {
+	audit, err := AuditAuction(ctx, s.chain, input, func(AuditedBid) error { return nil })
+	if err != nil {
+		return err
+	}
+	opened := audit.Auction
+	err = s.addFinding(fileName, Finding{Kind: FindingAuction, Round: opened.OpeningRound, AuctionIdentity: opened.Identity, Auction: opened, chain: audit.chain})
+	for index := 0; index < len(audit.Sets) && err == nil; index++ {
+		err = s.addAudit(fileName, audit.chain, audit.Sets[index])
+	}
+	return err
+}
+
+// addAuction fails if the auction is shown to have ended in two ways.
+func (s *EvidenceSet) addAuction(fileName string, added *Auction) error {
+	if added == nil || added.IsPending() {
+		return nil
+	}
+	other := cmp.Or(s.finalAuction, &statedAuction{fileName, added})
+	if s.finalAuction = other; other.Status != added.Status || other.Version != added.Version {
+		return newContradictionError(other.fileName, "auction %q is %s at version %d and %s at version %d",
+			added.Name, added.Status, added.Version, other.Status, other.Version)
+	}
+	return nil
 }
 
 func addFileName(fileName string, err error) error {
@@ -141,18 +193,25 @@ func (s *EvidenceSet) addExport(ctx context.Context, fileName string, input io.R
 	if err != nil {
 		return err
 	}
-	finding := newRoundFinding(FindingExport, audit.chain, audit.Opening, &audit.BidSet)
+	return s.addAudit(fileName, audit.chain, audit)
+}
+
+// addAudit takes the chain that selects the market of audit.
+func (s *EvidenceSet) addAudit(fileName string, chain *network.Chain, audit *Audit) error {
+	finding := newRoundFinding(FindingExport, chain, audit.Opening, &audit.BidSet)
+	finding.Round, finding.AuctionIdentity = audit.Round, audit.auctionIdentity
 	finding.MayBeIncomplete, finding.LostAnchor, finding.hasAllLeaves = audit.SignedRoot.MayBeIncomplete, audit.LostAnchor, true
 	if err := s.addFinding(fileName, finding); err != nil {
 		return err
 	}
-	for bidHash, stated := range s.memberships[audit.Round] {
+	statements := s.selectStatements(audit.auctionIdentity)
+	for bidHash, stated := range statements.memberships[audit.Round] {
 		if err := stated.checkAgainst(statedMembership{isIncluded: audit.HasBid(bidHash)}, stated.fileName, audit.Round, bidHash); err != nil {
 			return err
 		}
 	}
 	if !s.hasAllSavedBids || slices.ContainsFunc(s.postponed, func(waiting postponedBid) bool { return waiting.mayBeAbout(audit.Round) }) {
-		s.exports[audit.Round] = exportedBids{fileName, audit}
+		statements.exports[audit.Round] = exportedBids{fileName, audit}
 	}
 	return nil
 }
@@ -194,7 +253,14 @@ func (s *EvidenceSet) addFinding(fileName string, finding Finding) error {
 	if finding.chain.GetLatestRoster().Version > s.longestChain.GetLatestRoster().Version {
 		s.longestChain = finding.chain
 	}
-	if err := s.visit(fileName, finding); err != nil || s.rounds == nil || (finding.BidCount == nil && finding.Receipt == nil) {
+	if err := s.visit(fileName, finding); err != nil {
+		return err
+	}
+	return s.selectStatements(finding.AuctionIdentity).compareFinding(fileName, finding)
+}
+
+func (s *EvidenceSet) compareFinding(fileName string, finding Finding) error {
+	if err := s.addAuction(fileName, finding.Auction); err != nil || s.rounds == nil || (finding.BidCount == nil && finding.Receipt == nil) {
 		return err
 	}
 	s.absences.addFinding(finding)

@@ -56,12 +56,21 @@ type RoundExport struct {
 
 // ExportRound streams the file that AuditRound reads. It verifies nothing.
 func ExportRound(output io.Writer, round RoundExport) error {
-	buffered := bufio.NewWriterSize(output, streamBufferSize)
-	err := json.NewEncoder(buffered).Encode(exportHeader{&exportedRound{
+	err := round.writeLines(output, exportHeader{&exportedRound{
 		FormatVersion: ExportFormatVersion, NetworkID: round.Chain.ID,
 		BidSet: round.BidSet, Root: round.Root, Proof: round.Proof, LostAnchor: round.LostAnchor,
 		Schedule: *NewScheduleRecords(round.Chain, round.Entry),
 	}})
+	if err != nil {
+		return fmt.Errorf("export round %d: %w", round.BidSet.Round, err)
+	}
+	return nil
+}
+
+// writeLines writes header and then the bids.
+func (round RoundExport) writeLines(output io.Writer, header any) error {
+	buffered := bufio.NewWriterSize(output, streamBufferSize)
+	err := json.NewEncoder(buffered).Encode(header)
 	var line []byte
 	for index := 0; uint64(index) < round.BidSet.BidCount && err == nil; index++ {
 		if len(round.Times) > 0 && round.Times[0].FirstIndex == uint64(index) {
@@ -74,11 +83,8 @@ func ExportRound(output io.Writer, round RoundExport) error {
 			_, err = buffered.Write(line)
 		}
 	}
-	if err == nil {
-		err = buffered.Flush()
-	}
 	if err != nil {
-		return fmt.Errorf("export round %d: %w", round.BidSet.Round, err)
+		return err
 	}
-	return nil
+	return buffered.Flush()
 }

@@ -69,6 +69,8 @@ type Inclusion struct {
 	// BidHash is the queried hash, which a saved proof of absence would otherwise lack. Verify ignores it.
 	BidHash network.Hash `json:"bid_hash,omitzero"`
 	Root    BidRoot      `json:"root"`
+	// AuctionIdentity is set if Root is that of an auction's closing round.
+	AuctionIdentity network.Hash `json:"auction_identity,omitzero"`
 	// Leaves is the bid's own leaf or, if it is absent, its at most two neighbours.
 	Leaves []Leaf `json:"leaves"`
 	// BidHashes, if set, are all leaves. A proof of absence needs them; see ErrUnprovenAbsence.
@@ -101,6 +103,9 @@ func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
 			return fmt.Errorf("the schedule records do not cover round %d", n.Root.Round)
 		}
 	}
+	if chain, err = selectBids(chain, n.AuctionIdentity); err != nil {
+		return err
+	}
 	if err := n.Root.Verify(chain); err != nil || (n.Anchor == nil && n.LostAnchor == nil && len(n.Denials) == 0) {
 		return err
 	}
@@ -123,12 +128,15 @@ func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
 // checkUnscheduledAnchor checks the anchor or denials of a GetInclusion response. That has no epoch record to say
 // which roster's registry nodes count, so they show nothing. They must still be for the root, and signed by those of some roster.
 func (n *Inclusion) checkUnscheduledAnchor(chain *network.Chain) error {
+	chain, err := selectBids(chain, n.AuctionIdentity)
+	if err != nil {
+		return err
+	}
 	if err := n.Root.Verify(chain); err != nil {
 		return err
 	} else if n.Anchor != nil && !n.Anchor.HasRoot(n.Root) {
 		return fmt.Errorf("round %d: the anchor states other bids than the bid root", n.Root.Round)
 	}
-	var err error
 	for version := range chain.GetLatestRoster().Version + 1 {
 		roster := requireValue(chain.GetRoster(version))
 		if err = nil; n.Anchor != nil {

@@ -25,7 +25,7 @@ var (
 	capitalPattern = regexp.MustCompile(`[A-Z]`)
 	// Every byte string has more than 20 characters in either encoding.
 	integerPattern = regexp.MustCompile(`^(0|[1-9][0-9]{0,19})$`)
-	textFields     = []string{"name", "peer_address", "url", "trigger_time", "received_at", "payload", "status", "anchor_status", "error", "reason", "client_id"}
+	textFields     = []string{"name", "peer_address", "url", "trigger_time", "received_at", "payload", "status", "anchor_status", "error", "reason", "client_id", "action", "signers"}
 )
 
 // parseObject returns the object in the valid JSON data, in the Go form.

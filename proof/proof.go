@@ -64,7 +64,7 @@ func VerifyProofs(chain *network.Chain, entry *network.ScheduleEntry, proofs []*
 	}
 	err := VerifyReleases(chain, entry, releases)
 	for i := 0; i < len(proofs) && err == nil; i++ {
-		openings[i], err = proofs[i].verifyAttestations(chain, entry.Epoch.Roster)
+		openings[i], err = proofs[i].verifyAttestations(chain.Genesis.GetTriggerTime(releases[i].Round), chain.ID, entry.Epoch.Roster)
 		if anchor := proofs[i].Anchor; anchor != nil && err == nil {
 			expected := anchor.BidSet
 			expected.Round = releases[i].Round
@@ -101,7 +101,7 @@ func (p *Proof) verifyIncompleteRoot(chain *network.Chain, entry *network.Schedu
 	return p.LostAnchor.VerifyLost(chain, entry, *root)
 }
 
-func (p *Proof) verifyAttestations(chain *network.Chain, committee *network.Roster) (*Opening, error) {
+func (p *Proof) verifyAttestations(triggerTime time.Time, attestationID network.Hash, committee *network.Roster) (*Opening, error) {
 	round, count := p.Release.Round, len(p.Attestations)
 	if count != committee.Threshold {
 		return nil, fmt.Errorf("round %d: %d attestations, expected %d", round, count, committee.Threshold)
@@ -111,7 +111,7 @@ func (p *Proof) verifyAttestations(chain *network.Chain, committee *network.Rost
 	seen := make([]bool, len(committee.Keypers))
 	attestations := slices.Concat(p.Attestations, p.LaterAttestations)
 	releases := slices.Repeat([]*network.Release{&p.Release}, len(attestations))
-	isValid := network.VerifyAttestations(chain.ID, committee, releases, attestations)
+	isValid := network.VerifyAttestations(attestationID, committee, releases, attestations)
 	for i, attestation := range attestations {
 		if int(attestation.Keyper) >= len(seen) {
 			return nil, fmt.Errorf("round %d: keyper index %d is not below the committee size %d", round, attestation.Keyper, len(seen))
@@ -128,7 +128,7 @@ func (p *Proof) verifyAttestations(chain *network.Chain, committee *network.Rost
 	}
 	slices.SortFunc(times[:count], time.Time.Compare)
 	return &Opening{
-		Release: p.Release, TriggerTime: chain.Genesis.GetTriggerTime(round), OpenedAt: times[count/2],
+		Release: p.Release, TriggerTime: triggerTime, OpenedAt: times[count/2],
 		Signers: names[:count:count], LaterSigners: names[count:],
 	}, nil
 }

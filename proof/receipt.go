@@ -64,6 +64,8 @@ type Receipt struct {
 	ReceivedAt ReceiptTime `json:"received_at,omitzero"`
 	GatewaySignature
 	Path ReceiptPath `json:"path,omitempty"`
+	// AuctionIdentity is set for the bid of an auction. Round is then a closing round, and Epoch the auction's number.
+	AuctionIdentity network.Hash `json:"auction_identity,omitzero"`
 	// TriggerTime is that of Round in RFC 3339, which the CLI adds for the reader. Verify checks it if it is set.
 	TriggerTime string `json:"trigger_time,omitempty"`
 	// ClientID is the trader's own name for the bid, which "bid stream" adds. Nobody signs it.
@@ -104,7 +106,11 @@ func (r *Receipt) Verify(chain *network.Chain) error {
 }
 
 func (r *Receipt) verifyWith(chain *network.Chain, isSigned signatureCheck) error {
-	statement, err := r.buildSignedStatement(chain.MarketID)
+	var statement *digest.Builder
+	chain, err := selectBids(chain, r.AuctionIdentity)
+	if err == nil {
+		statement, err = r.buildSignedStatement(chain.MarketID)
+	}
 	if err == nil {
 		err = r.verifyStatementWith(chain, statement, isSigned)
 	}
@@ -120,6 +126,9 @@ func (r *Receipt) verifyWith(chain *network.Chain, isSigned signatureCheck) erro
 // VerifyBid is Verify, and also checks that the receipt is for exactly sealed.
 func (r *Receipt) VerifyBid(chain *network.Chain, sealed *bid.Sealed) error {
 	expected := NewReceipt(sealed)
+	if sealed.IsAuction() {
+		expected.AuctionIdentity = r.AuctionIdentity
+	}
 	expected.GatewaySignature, expected.Path, expected.TriggerTime, expected.ClientID = r.GatewaySignature, r.Path, r.TriggerTime, r.ClientID
 	if expected.ReceivedAt = r.ReceivedAt; *r != expected {
 		return fmt.Errorf("receipt for bid %s of round %d with hash %s does not describe bid %s of round %d with hash %s",

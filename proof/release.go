@@ -1,6 +1,6 @@
 // Package proof verifies what a network states about its rounds, offline and
 // from the genesis alone: releases, proofs of who signed them and when, files of
-// such proofs, the gateways' receipts and bid sets, anchors, and exports of whole rounds.
+// such proofs, the gateways' receipts and bid sets, anchors, exports of whole rounds, and the histories and exports of auctions.
 //
 // The package performs no network I/O. A function that returns no error has
 // checked every field that it reports.

@@ -31,6 +31,7 @@ type savedFields struct {
 	Receipt *Receipt      `json:"receipt"`
 	Sealed  HexBytes      `json:"sealed"`
 	Release *savedRelease `json:"release"`
+	Auction *Auction      `json:"auction"`
 
 	// These are the conclusions of whoever saved the file. A reader sees them first, so they must be right.
 	BidHash  *network.Hash  `json:"bid_hash"`
@@ -122,6 +123,8 @@ func decodeSavedBids(object map[string]any) ([]savedFields, error) {
 	switch {
 	case object["genesis_time"] != nil:
 		return nil, errNetworkFile
+	case object["records"] != nil && object["identity"] != nil:
+		object = map[string]any{"auction": object}
 	case object["verdicts"] != nil:
 		var response struct {
 			Verdicts         []savedFields   `json:"verdicts"`
@@ -156,7 +159,7 @@ func (s *SavedBid) Verify(chain *network.Chain) (Finding, error) {
 }
 
 func (s *savedFields) verify(chain *network.Chain) (Finding, error) {
-	evidence := BidEvidence{Receipt: s.Receipt, Sealed: s.Sealed}
+	evidence := BidEvidence{Receipt: s.Receipt, Sealed: s.Sealed, Auction: s.Auction}
 	var err error
 	if evidence.Inclusion, err = s.extractInclusion(chain); err != nil {
 		return Finding{}, err
@@ -232,11 +235,17 @@ func (s *savedFields) checkClaims(genesis *network.Genesis, finding Finding) err
 	if finding.Kind == FindingInclusion {
 		shown.BidHash, shown.Anchored = &finding.BidHash, &finding.Anchored
 	}
-	var releaseErr error
+	var otherErr error
 	if s.Release != nil {
-		shown.Status, releaseErr = &finding.Status, checkTriggerTime(genesis, finding.Round, s.Release.TriggerTime)
+		otherErr = checkTriggerTime(genesis, finding.Round, s.Release.TriggerTime)
 	}
-	return errors.Join(releaseErr,
+	if finding.Status != "" {
+		shown.Status = &finding.Status
+	}
+	if s.AuctionIdentity != (network.Hash{}) {
+		otherErr = errors.Join(otherErr, checkClaim("auction_identity", &s.AuctionIdentity, &finding.AuctionIdentity))
+	}
+	return errors.Join(otherErr,
 		checkClaim("bid_hash", s.BidHash, shown.BidHash), checkClaim("bid_id", s.BidID, shown.BidID),
 		checkClaim("round", s.Round, &finding.Round), checkClaim("epoch", s.Epoch, shown.Epoch),
 		checkClaim("included", s.Included, finding.Included), checkClaim("anchored", s.Anchored, shown.Anchored),

@@ -42,7 +42,7 @@ func openDirectory(fileSystem vfs.FS, path string, chain *network.Chain, trader 
 	directory, err := datadir.Open(fileSystem, path, chain.MarketID, datadir.RoleTrader, trader)
 	switch {
 	case errors.Is(err, datadir.ErrWrongOwner):
-		return nil, fmt.Errorf("it belongs to another network, market or trader than market %q of network %s and trader %s", chain.GetMarketName(), chain.ID, trader)
+		return nil, fmt.Errorf("it belongs to another network, market or trader than market %q of network %s and trader %s, or differs in its auction", chain.GetMarketName(), chain.ID, trader)
 	case errors.Is(err, datadir.ErrForeign):
 		return nil, errors.New("it contains other files and no journal; use an empty directory")
 	}

@@ -113,6 +113,7 @@ var failureReasons = []error{
 	client.ErrMalformed, client.ErrOversized, client.ErrBadSignature, client.ErrNotEnrolled, client.ErrUnscheduled,
 	client.ErrWrongEpoch, client.ErrTooLate, client.ErrIDConflict, client.ErrOverloaded, client.ErrLowOnSpace,
 	client.ErrRateLimited, client.ErrRoundFull, client.ErrMarketRetiring, client.ErrRoundShareUsed, client.ErrOvertaken,
+	client.ErrUnknownAuction, client.ErrAuctionHalted, client.ErrAuctionCancelled,
 }
 
 // newFailure takes a *client.RefusalError or client.ErrNotSent.

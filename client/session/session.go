@@ -60,6 +60,8 @@ type Options struct {
 	// RetainedBids is how many of the latest bids can be repeated for their answers. A journal also keeps all bids of open rounds.
 	// An older client ID gets ErrAnswerEvicted, and takes about 10 bytes of disk and of memory. 0 selects DefaultRetainedBids.
 	RetainedBids int
+	// Auction, if set, gets every bid, at its current closing round. Bid.Round must then be zero, and the journal is bound to the auction.
+	Auction *client.Auction
 }
 
 // Bid is what a trader submits.
@@ -104,6 +106,7 @@ func (p *Pending) finish(result Result, err error) *Pending {
 // Session is one trader's ordered stream of bids. It is safe for concurrent use.
 type Session struct {
 	client   *client.Client
+	auction  *client.Auction
 	trader   ed25519.PrivateKey
 	sequence *client.Sequence
 	index    *index
@@ -134,15 +137,19 @@ func Open(connection *client.Client, trader ed25519.PrivateKey, options Options)
 		return nil, fmt.Errorf("RetainedBids is %d, expected at least 0", options.RetainedBids)
 	}
 	s := &Session{
-		client: connection, trader: bytes.Clone(trader), index: newIndex(cmp.Or(options.RetainedBids, DefaultRetainedBids)),
+		client: connection, auction: options.Auction, trader: bytes.Clone(trader), index: newIndex(cmp.Or(options.RetainedBids, DefaultRetainedBids)),
 		lookups: semaphore.NewWeighted(maxActiveLookups), pendingSlots: make(chan struct{}, MaxPendingBids),
 		submitting: semaphore.NewWeighted(1), lastAppended: make(chan struct{}),
 	}
 	close(s.lastAppended)
 	sessionID := newSessionID()
 	if path := options.JournalDirectory; path != "" {
+		chain := connection.GetChain()
+		if s.auction != nil {
+			chain = chain.SelectAuction(s.auction.Identity)
+		}
 		var err error
-		if s.journal, s.closeJournal, err = startJournal(path, connection.GetChain(), s.trader, s.index); err != nil {
+		if s.journal, s.closeJournal, err = startJournal(path, chain, s.trader, s.index); err != nil {
 			return nil, fmt.Errorf("open journal %s: %w", path, err)
 		}
 		sessionID = s.journal.sessionID
@@ -220,6 +227,11 @@ func (s *Session) Submit(ctx context.Context, request Bid) *Pending {
 func (s *Session) checkBid(request Bid) error {
 	if len(request.ClientID) > MaxClientIDSize {
 		return fmt.Errorf("client ID has %d bytes, expected at most %d", len(request.ClientID), MaxClientIDSize)
+	}
+	if s.auction != nil && request.Round != (RoundSelector{}) {
+		return fmt.Errorf("it selects a round, but the session is for auction %q", s.auction.Name)
+	} else if s.auction != nil {
+		return nil
 	}
 	return request.Round.check(s.client.GetChain().Genesis)
 }

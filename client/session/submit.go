@@ -24,7 +24,13 @@ const (
 func (s *Session) prepareNewBid(ctx context.Context, added record, request Bid) func() (Result, error) {
 	var err error
 	added.number = s.index.takeNumber()
-	added.round, err = s.rounds.resolveRound(ctx, request.Round, len(s.pendingSlots))
+	seal := s.client.Seal
+	if s.auction != nil {
+		added.round, err = s.auction.FindClosingRound(ctx)
+		seal = s.auction.SealToRound
+	} else {
+		added.round, err = s.rounds.resolveRound(ctx, request.Round, len(s.pendingSlots))
+	}
 	position, payload := s.sequence.ReservePosition(added.round, added.number), bytes.Clone(request.Payload)
 	previousAppended, appended := s.lastAppended, make(chan struct{})
 	s.lastAppended = appended
@@ -32,7 +38,7 @@ func (s *Session) prepareNewBid(ctx context.Context, added record, request Bid) 
 		defer position.Release()
 		var sealed *bid.Sealed
 		if err == nil {
-			sealed, err = s.client.Seal(ctx, s.trader, added.round, payload)
+			sealed, err = seal(ctx, s.trader, added.round, payload)
 		}
 		if err == nil {
 			added.bidID, added.sealed = sealed.ID, sealed.Bytes()
@@ -120,7 +126,11 @@ func (s *Session) lookUpBid(ctx context.Context, sent record, cause error) (_ Re
 	if s.lookups.Acquire(ctx, 1) != nil {
 		return Result{}, false, s.newUnknownOutcome(sent, cmp.Or(cause, context.Cause(ctx)))
 	}
-	lookup, err := s.client.LookupBid(ctx, s.trader, sent.bidID)
+	lookUp := s.client.LookupBid
+	if s.auction != nil {
+		lookUp = s.auction.LookupBid
+	}
+	lookup, err := lookUp(ctx, s.trader, sent.bidID)
 	s.lookups.Release(1)
 	switch {
 	case err != nil:

@@ -39,4 +39,6 @@ func TestTutorialCommands(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	require.Regexp(t, `"price":1725,.*"order":"a","quantity":60.*"order":"x","quantity":40`, string(output))
 	require.Regexp(t, `valid: round \d+ opened by .* with 5 bids`, string(output))
+	require.Regexp(t, `"950000"\n.*"920000"\nvalid: auction bridge opened by .* at version 2 with 2 bids`, string(output))
+	require.Contains(t, string(output), "auction tunnel, at version 2, was cancelled")
 }

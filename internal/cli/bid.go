@@ -56,13 +56,28 @@ func attachSealing(command *cobra.Command, use func(*session, *bid.Sealed) error
 		if *round != "" {
 			given = []string{*round}
 		}
-		if selected, err = selectRound(given); err != nil {
-			return err
+		if !command.Flags().Changed("auction") {
+			if selected, err = selectRound(given); err != nil {
+				return err
+			}
+		} else if *round != "" || command.Flags().Changed("at") {
+			return errors.New("--auction selects the round, so give neither --round nor --at")
 		}
 		payload, err = readInput(command, "-", bid.MaxPayloadSize)
 		return err
 	}
-	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout, sendsBids: true}, func(s *session, _ []string) error {
+	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout, sendsBids: true, takesAuction: true}, func(s *session, _ []string) error {
+		if s.auction != nil {
+			s.announceTerms()
+			sealed, err := s.auction.Seal(s.ctx, s.key, payload)
+			if err == nil {
+				err = client.CheckSecrecy(sealed)
+			}
+			if err != nil {
+				return err
+			}
+			return use(s, sealed)
+		}
 		target, err := s.resolveRoundWith(selected, s.client.FindRoundAfter)
 		if err != nil {
 			return err
@@ -80,7 +95,7 @@ func attachSealing(command *cobra.Command, use func(*session, *bid.Sealed) error
 
 func newBidSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "submit", Short: "Seal standard input to a round and submit it", Args: cobra.NoArgs,
+		Use: "submit", Short: "Seal standard input to a round or an auction, and submit it", Args: cobra.NoArgs,
 		Long: "Seals standard input (at most 16 KiB) and prints the receipt once the bid is stored durably.\n" +
 			"The output of --json is the file that \"bid check\" reads. Exit status 3 means that the outcome is unknown.",
 		Example: "  printf 1250 | tuvalo bid submit --network network.json --key trader.key --round +5 --json > receipt.json",
@@ -104,6 +119,9 @@ func submitBid(s *session, sealed *bid.Sealed, keepsSealed bool) error {
 
 func writeReceipt(s *session, receipt receiptOutput) error {
 	triggerTime := s.genesis.GetTriggerTime(receipt.Round)
+	if s.auction != nil {
+		return printResult(s.command, receipt, "bid %s is stored for auction %s", receipt.BidID, s.auction.Name)
+	}
 	return printResult(s.command, receipt,
 		"bid %s is stored for round %d (epoch %d), due at %s", receipt.BidID, receipt.Round, receipt.Epoch, formatTime(triggerTime))
 }
@@ -120,6 +138,9 @@ func printReceipt(s *session, receipt receiptOutput) error {
 // formatLookupCommand returns the command line that looks up bidID in the session's market.
 func (s *session) formatLookupCommand(bidID string) string {
 	line := "tuvalo bid lookup " + bidID + " --network FILE --key FILE"
+	if s.auction != nil {
+		line += " --auction " + s.auction.Name
+	}
 	if s.client.GetChain().IsDefaultMarket() {
 		return line
 	}
@@ -155,11 +176,15 @@ func newBidSendCommand() *cobra.Command {
 
 // sendSavedBid submits a bid that may have been sent before.
 func (s *session) sendSavedBid(sealed *bid.Sealed, keepsSealed bool) error {
-	if _, err := s.client.GetProgress(s.ctx); err != nil {
+	_, err := s.client.GetProgress(s.ctx)
+	if err == nil && sealed.IsAuction() {
+		s.auction, _ = s.client.FindAuction(s.ctx, uint64(sealed.Epoch)) // Only messages need it, and Submit reports its own failure.
+	}
+	if err != nil {
 		return unknownOutcomeError{fmt.Errorf("bid %s was not sent, but an earlier call may have stored it: %w\nfind out with: %s",
 			sealed.ID, err, s.formatLookupCommand(sealed.ID.String()))}
 	}
-	err := submitBid(s, sealed, keepsSealed)
+	err = submitBid(s, sealed, keepsSealed)
 	if errors.Is(err, client.ErrBadSignature) {
 		return fmt.Errorf("%w (see --market)", err)
 	}
@@ -183,13 +208,16 @@ func parseSealedFile(text []byte) (_ *bid.Sealed, err error) {
 
 func newBidLookupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "lookup BID_ID", Short: "Print the receipt of a bid whose outcome is unknown; fail if it is not stored", Args: cobra.ExactArgs(1)}
-	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout, concernsEarlierBid: true}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout, concernsEarlierBid: true, takesAuction: true}, func(s *session, arguments []string) error {
 		var id bid.ID
 		if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
 			return err
 		}
-		lookup, err := s.client.LookupBid(s.ctx, s.key, id)
-		subject := fmt.Sprintf("bid %s is not stored", id)
+		lookUp, subject := s.client.LookupBid, fmt.Sprintf("bid %s is not stored", id)
+		if s.auction != nil {
+			lookUp, subject = s.auction.LookupBid, subject+" for auction "+s.auction.Name
+		}
+		lookup, err := lookUp(s.ctx, s.key, id)
 		if chain := s.client.GetChain(); len(chain.GetLatestRoster().Markets) > 0 {
 			subject += fmt.Sprintf(" in market %q", chain.GetMarketName())
 		}

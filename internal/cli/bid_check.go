@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,16 +35,17 @@ func newBidCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "check RECEIPTS", Short: "Verify saved receipts and that their bids are in the closed rounds", Args: cobra.ExactArgs(1),
 		Long: "Reads one receipt, or the lines of \"bid stream\". A bid that was kept with --keep-sealed is also opened.\n" +
+			"The receipt of an auction's bid names its auction, except that of the HTTP API, which needs --auction.\n" +
 			"Keep the output of --json: \"tuvalo verify\" checks it offline, also after the bids' retention has passed.",
 	}
 	anchors := addRequireAnchorFlag(command)
-	return attachSession(command, sessionFlags{readsBids: true, savesEvidence: true}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{readsBids: true, savesEvidence: true, takesAuction: true}, func(s *session, arguments []string) error {
 		input, err := openInput(command, arguments[0])
 		if err != nil {
 			return err
 		}
 		defer input.Close()
-		checker := &bidChecker{session: s, path: arguments[0], anchors: anchors, printedRoots: map[network.Round]network.Hash{}}
+		checker := &bidChecker{session: s, path: arguments[0], anchors: anchors, printedRoots: map[printedRound]network.Hash{}}
 		err = runInOrder(s.ctx, bufferOutput(command), maxPendingChecks, func(ctx context.Context, start startFunc) error {
 			err := proof.ReadSavedBids(newCancellableReader(ctx, input), func(saved *proof.SavedBid) error {
 				return checker.startCheck(ctx, saved, start)
@@ -75,10 +77,18 @@ type bidChecker struct {
 	firstUncheckedErr error
 	uncheckedRound    network.Round
 	// printedRoots has the root of each round whose bid hashes are in the output.
-	printedRoots map[network.Round]network.Hash
+	printedRoots map[printedRound]network.Hash
+}
+
+type printedRound struct {
+	auctionIdentity network.Hash
+	round           network.Round
 }
 
 func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, start startFunc) error {
+	if receipt := saved.GetReceipt(); receipt != nil && c.auction != nil {
+		receipt.AuctionIdentity = cmp.Or(receipt.AuctionIdentity, c.auction.Identity)
+	}
 	subject, err := saved.Verify(c.client.GetChain())
 	if errors.Is(err, network.ErrUnknownRoster) {
 		updateContext, cancel := withTimeout(ctx, max(c.timeout, defaultTimeout))
@@ -109,11 +119,14 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 				return nil
 			} else if err != nil {
 				return err
+			} else if evidence.Inclusion == nil {
+				c.checkedCount++
+				return printResult(c.command, evidence, "%s", describeFinding(finding))
 			}
 			if c.checkedCount++; finding.Receipt != nil && !*finding.Included {
 				c.missingCount++
 			}
-			c.anchors.addRound(finding.Round, finding.AnchorStatus)
+			c.anchors.addFinding(finding)
 			c.omitPrintedHashes(evidence.Inclusion)
 			return printCheck(c.command, evidence, finding)
 		}
@@ -122,10 +135,11 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 
 // omitPrintedHashes keeps a round's bid hashes only in its first proof of absence. "verify" applies them to the others.
 func (c *bidChecker) omitPrintedHashes(inclusion *proof.Inclusion) {
-	if root := inclusion.Root; c.printedRoots[root.Round] == root.Root {
+	root, round := inclusion.Root, printedRound{inclusion.AuctionIdentity, inclusion.Root.Round}
+	if c.printedRoots[round] == root.Root {
 		inclusion.BidHashes = nil
 	} else if inclusion.BidHashes != nil {
-		c.printedRoots[root.Round] = root.Root
+		c.printedRoots[round] = root.Root
 	}
 }
 
@@ -161,25 +175,36 @@ func (c *bidChecker) getVerdict() error {
 
 // fetchBidEvidence waits for the inclusion proof of subject's bid and, if subject has the sealed bid, for the round key.
 func (s *session) fetchBidEvidence(ctx context.Context, subject proof.Finding) (evidence proof.BidEvidence, finding proof.Finding, err error) {
-	ctx, cancel := withTimeout(ctx, max(s.timeout, s.getWaitLimit(subject.Round)))
-	defer cancel()
 	if subject.Receipt != nil {
 		evidence.Receipt = new(*subject.Receipt)
 		evidence.Receipt.TriggerTime = "" // Earlier verifiers know the field only in a receipt by itself.
 	}
-	if _, evidence.Inclusion, err = s.client.CheckInclusion(ctx, subject.Round, subject.BidHash); err != nil {
+	if wait, isAuction := findAuctionWait(subject); isAuction {
+		err = s.fetchAuctionEvidence(ctx, subject, wait, &evidence)
+	} else {
+		err = s.fetchRoundEvidence(ctx, subject, &evidence)
+	}
+	if err != nil {
 		return evidence, finding, err
 	}
-	if subject.Sealed != nil {
-		release, err := s.client.GetRelease(ctx, subject.Round)
-		if err != nil {
-			return evidence, finding, err
-		}
-		evidence.Sealed, evidence.Release = subject.Sealed.Bytes(), &release
+	if finding, err = evidence.Verify(s.client.GetChain()); evidence.Inclusion != nil {
+		finding.AnchorStatus = evidence.Inclusion.AnchorStatus // The client has verified denials that the evidence may omit.
 	}
-	finding, err = evidence.Verify(s.client.GetChain())
-	finding.AnchorStatus = evidence.Inclusion.AnchorStatus // The client has verified denials that the evidence may omit.
 	return evidence, finding, err
+}
+
+func (s *session) fetchRoundEvidence(ctx context.Context, subject proof.Finding, evidence *proof.BidEvidence) (err error) {
+	if s.auction != nil || subject.AuctionIdentity != (network.Hash{}) {
+		return fmt.Errorf("bid hash %s: expected the receipt or the sealed bid of an auction", subject.BidHash)
+	}
+	ctx, cancel := withTimeout(ctx, max(s.timeout, s.getWaitLimit(subject.Round)))
+	defer cancel()
+	if _, evidence.Inclusion, err = s.client.CheckInclusion(ctx, subject.Round, subject.BidHash); err != nil || subject.Sealed == nil {
+		return err
+	}
+	release, err := s.client.GetRelease(ctx, subject.Round)
+	evidence.Sealed, evidence.Release = subject.Sealed.Bytes(), &release
+	return err
 }
 
 func printCheck(command *cobra.Command, evidence proof.BidEvidence, finding proof.Finding) error {
@@ -191,7 +216,7 @@ func printCheck(command *cobra.Command, evidence proof.BidEvidence, finding proo
 	if includesDenials, _ := command.Flags().GetBool(includeDenialsFlag); includesDenials {
 		output.AnchorStatus = finding.AnchorStatus
 	} else if isJSON(command) && !finding.Anchored {
-		printNote(command, "round %d is %s", finding.Round, describeAnchor(finding.AnchorStatus))
+		printNote(command, "%s is %s", describeBidSet(finding), describeAnchor(finding.AnchorStatus))
 	}
 	subject := fmt.Sprint("bid hash ", finding.BidHash)
 	if finding.Receipt != nil {
@@ -199,8 +224,8 @@ func printCheck(command *cobra.Command, evidence proof.BidEvidence, finding proo
 	} else if finding.Sealed != nil {
 		output.BidID, subject = &finding.Sealed.ID, fmt.Sprint("unacknowledged bid ", finding.Sealed.ID)
 	}
-	return printResult(command, output, "%s %s among the %d bids of round %d (root %s), %s",
-		subject, describeMembership(output.Included), *finding.BidCount, finding.Round, finding.BidRoot, describeDetails(finding))
+	return printResult(command, output, "%s %s among the %d bids of %s (root %s), %s",
+		subject, describeMembership(output.Included), *finding.BidCount, describeBidSet(finding), finding.BidRoot, describeDetails(finding))
 }
 
 func newBidInclusionCommand() *cobra.Command {

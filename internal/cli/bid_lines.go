@@ -41,7 +41,7 @@ func markBadLine(err error) error {
 }
 
 // readBidLines calls handle for each line of input. A bad line does not affect the next one.
-func readBidLines(input io.Reader, handle func(bidLine) error) error {
+func readBidLines(input io.Reader, isForAuction bool, handle func(bidLine) error) error {
 	reader := bufio.NewReaderSize(input, maxBidLineSize)
 	for number, isLast := 1, false; !isLast; number++ {
 		line := bidLine{number: number}
@@ -60,7 +60,7 @@ func readBidLines(input io.Reader, handle func(bidLine) error) error {
 		case len(text) == 0:
 			line.err = errBlankLine
 		default:
-			line.clientID, line.round, line.payload, err = parseBidLine(text)
+			line.clientID, line.round, line.payload, err = parseBidLine(text, isForAuction)
 			line.err = markBadLine(err)
 		}
 		if err := handle(line); err != nil {
@@ -71,13 +71,16 @@ func readBidLines(input io.Reader, handle func(bidLine) error) error {
 }
 
 // parseBidLine returns a valid clientID also with an error in another field.
-func parseBidLine(text []byte) (clientID string, round roundSelector, payload []byte, err error) {
+func parseBidLine(text []byte, isForAuction bool) (clientID string, round roundSelector, payload []byte, err error) {
 	var fields struct {
 		ClientID *string         `json:"client_id"`
 		Round    json.RawMessage `json:"round"`
 		Payload  *string         `json:"payload"`
 	}
-	const expected = `expected {"round": 17, "+5" or "next", "payload": "HEX"}, and optionally "client_id": "TEXT"`
+	expected := `expected {"round": 17, "+5" or "next", "payload": "HEX"}, and optionally "client_id": "TEXT"`
+	if isForAuction {
+		expected = `expected {"payload": "HEX"}, and optionally "client_id": "TEXT"`
+	}
 	if err := network.DecodeJSON(text, &fields); err != nil {
 		return "", roundSelector{}, nil, fmt.Errorf("%s: %w", expected, err)
 	}
@@ -86,6 +89,11 @@ func parseBidLine(text []byte) (clientID string, round roundSelector, payload []
 		if clientID = *fields.ClientID; clientID == "" || strings.ContainsRune(clientID, utf8.RuneError) {
 			return "", roundSelector{}, nil, errors.New("client_id is empty or not valid UTF-8")
 		}
+	}
+	if isForAuction && fields.Round != nil {
+		return clientID, roundSelector{}, nil, errors.New(expected + ": --auction selects the round")
+	} else if isForAuction {
+		fields.Round = json.RawMessage("0") // That is the zero selector.
 	}
 	if fields.Round == nil || fields.Payload == nil {
 		return clientID, roundSelector{}, nil, errors.New(expected + ": a field is missing")

@@ -14,7 +14,7 @@ import (
 const validBidLine = `{"round": "+5", "payload": "3A2b"}`
 
 func collectBidLines(t *testing.T, text string) (lines []bidLine) {
-	require.NoError(t, readBidLines(strings.NewReader(text), func(line bidLine) error {
+	require.NoError(t, readBidLines(strings.NewReader(text), false, func(line bidLine) error {
 		lines = append(lines, line)
 		return nil
 	}))

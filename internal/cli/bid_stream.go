@@ -44,6 +44,7 @@ func newBidStreamCommand() *cobra.Command {
 		Long: "Reads lines of {\"round\": 17, \"+5\" or \"next\", \"payload\": HEX}, and prints one line of JSON for each, in order: the receipt,\n" +
 			"or an object with \"error\" and \"reason\". Up to 8,192 bids are under way at once, and enter each round in the order of their lines.\n" +
 			"A line may have a \"client_id\", which its answer repeats. A repeated ID makes no second bid, with --journal also after a crash.\n" +
+			"With --auction, a line has no round.\n" +
 			"The exit status is 3 if any outcome is unknown, and otherwise 1 if any line that is not blank has no receipt.",
 		Example: `  echo '{"client_id": "order-1", "round": "next", "payload": "31323530"}' |` + "\n" +
 			"    tuvalo bid stream --journal journal --network network.json --key trader.key",
@@ -53,11 +54,14 @@ func newBidStreamCommand() *cobra.Command {
 	var options bidsession.Options
 	command.Flags().StringVar(&options.JournalDirectory, "journal", "", "sync each bid to `DIR` before sending it, so that client IDs and the order survive a crash")
 	command.Flags().IntVar(&options.RetainedBids, "retained-bids", bidsession.DefaultRetainedBids, "keep the answers for the latest `N` client IDs; an older one is \"unknown\" and makes no bid")
-	return attachSession(command, sessionFlags{key: traderKey, timeout: noTimeout, sendsBids: true}, func(s *session, _ []string) error {
+	return attachSession(command, sessionFlags{key: traderKey, timeout: noTimeout, sendsBids: true, takesAuction: true}, func(s *session, _ []string) error {
 		if command.Flags().Changed("journal") && options.JournalDirectory == "" {
 			return errors.New("--journal is empty, expected a directory")
 		} else if options.RetainedBids < 1 {
 			return fmt.Errorf("--retained-bids is %d, expected at least 1", options.RetainedBids)
+		}
+		if options.Auction = s.auction; s.auction != nil {
+			s.announceTerms()
 		}
 		bids, err := bidsession.Open(s.client, s.key, options)
 		if err != nil {
@@ -74,7 +78,7 @@ func newBidStreamCommand() *cobra.Command {
 		output := bufferOutput(command)
 		stream := &bidStream{session: s, bids: bids, bidTimeout: *timeout, keepsSealed: *keepsSealed, answers: answers}
 		err = runInOrder(inputContext, output, bidsession.MaxPendingBids, func(ctx context.Context, start startFunc) error {
-			return readBidLines(newCancellableReader(ctx, command.InOrStdin()), func(line bidLine) error {
+			return readBidLines(newCancellableReader(ctx, command.InOrStdin()), s.auction != nil, func(line bidLine) error {
 				// A line is submitted only once its answer will be printed, and before the next line.
 				waits := make(chan func() printFunc, 1)
 				err := start(func() printFunc { return (<-waits)() })

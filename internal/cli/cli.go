@@ -39,7 +39,7 @@ func NewCommand() *cobra.Command {
 	}{
 		{"Try it:", []*cobra.Command{newDemoCommand(), newDevnetCommand()}},
 		{"Use a network:", []*cobra.Command{
-			newBidCommand(), newRoundCommand(), newProofCommand(), newVerifyCommand(), newStatusCommand(),
+			newBidCommand(), newRoundCommand(), newAuctionCommand(), newProofCommand(), newVerifyCommand(), newStatusCommand(),
 			newKeyCommand(), newTraderCommand(), newCutoffCommand(), newCredentialCommand(), newTokenCommand(),
 		}},
 		{"Operate a network:", append(NewNodeCommands(runProductionNode),

@@ -80,7 +80,7 @@ func runDevnet(command *cobra.Command, cluster *devnet.Cluster) error {
 }
 
 func newDemoCommand() *cobra.Command {
-	command := &cobra.Command{Use: "demo", Short: "Run two auctions on a temporary network, across a key change and with failing keypers", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "demo", Short: "Run auctions on a temporary network: postponed, cancelled, across a key change and with failing keypers", Args: cobra.NoArgs}
 	var options demo.Options
 	command.Flags().IntVar(&options.KeyperCount, "keypers", 0, "number of keypers, at least 4 (default: sized to this machine)")
 	command.Flags().BoolVar(&options.KeepRunning, "keep-running", false, "keep the network and its live page running until Ctrl-C")

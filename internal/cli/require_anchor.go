@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -17,6 +18,8 @@ type anchorRequirement struct {
 	isEnabled bool
 	// blocks is indexed by round / roundsPerBlock. With three bits per round, it has room for a year of proofs.
 	blocks map[network.Round]roundBlock
+	// auctions has the requirement for the closing rounds of each auction.
+	auctions map[network.Hash]*anchorRequirement
 }
 
 const roundsPerBlock = 64
@@ -24,10 +27,22 @@ const roundsPerBlock = 64
 type roundBlock struct{ seen, anchored, denied uint64 }
 
 func addRequireAnchorFlag(command *cobra.Command) *anchorRequirement {
-	requirement := &anchorRequirement{blocks: map[network.Round]roundBlock{}}
+	requirement := &anchorRequirement{blocks: map[network.Round]roundBlock{}, auctions: map[network.Hash]*anchorRequirement{}}
 	command.Flags().BoolVar(&requirement.isEnabled, "require-anchor", false,
 		"fail unless the evidence shows that each round's bids were fixed before its trigger time")
 	return requirement
+}
+
+// addFinding ignores a finding that is about no bid set.
+func (r *anchorRequirement) addFinding(finding proof.Finding) {
+	identity, isCancelled := finding.AuctionIdentity, finding.Auction != nil && finding.Auction.Status == proof.AuctionCancelled
+	if finding.Kind == proof.FindingUnsigned || finding.Kind == proof.FindingAuction || isCancelled {
+		return
+	} else if identity != (network.Hash{}) {
+		r.auctions[identity] = cmp.Or(r.auctions[identity], &anchorRequirement{isEnabled: true, blocks: map[network.Round]roundBlock{}})
+		r = r.auctions[identity]
+	}
+	r.addRound(finding.Round, finding.AnchorStatus)
 }
 
 func (r *anchorRequirement) addRound(round network.Round, status proof.AnchorStatus) {
@@ -44,6 +59,11 @@ func (r *anchorRequirement) addRound(round network.Round, status proof.AnchorSta
 func (r *anchorRequirement) checkRounds() error {
 	if !r.isEnabled {
 		return nil
+	}
+	for identity, closingRounds := range r.auctions {
+		if err := closingRounds.checkRounds(); err != nil {
+			return fmt.Errorf("auction %s: %w", identity, err)
+		}
 	}
 	return errors.Join(
 		r.refuseRounds(func(block roundBlock) uint64 { return block.denied &^ block.anchored }, ", and never will be"),

@@ -83,10 +83,10 @@ func newRoundAuditCommand() *cobra.Command {
 	return command
 }
 
-type auditFunc func(context.Context, *network.Chain, io.Reader, func(proof.AuditedBid) error) (*proof.Audit, error)
+type auditFunc[Audit any] = func(context.Context, *network.Chain, io.Reader, func(proof.AuditedBid) error) (*Audit, error)
 
 // addAuditOpenerFlags adds --openers and --key. Without them, the result uses no network.
-func addAuditOpenerFlags(command *cobra.Command) auditFunc {
+func addAuditOpenerFlags(command *cobra.Command) auditFunc[proof.Audit] {
 	openersPath := command.Flags().String("openers", "", "leave the pairings to the openers that this JSON `FILE` lists, and verify their results")
 	keyPath := command.Flags().String("key", "", "for --openers, "+exchangeKey)
 	command.MarkFlagsRequiredTogether("openers", "key")
@@ -113,7 +113,7 @@ func addAuditOpenerFlags(command *cobra.Command) auditFunc {
 	}
 }
 
-func auditFile(command *cobra.Command, auditRound auditFunc, buffer *bufio.Writer, chain *network.Chain, path string) (*proof.Audit, error) {
+func auditFile[Audit any](command *cobra.Command, auditRound auditFunc[Audit], buffer *bufio.Writer, chain *network.Chain, path string) (*Audit, error) {
 	input, err := openInput(command, path)
 	if err != nil {
 		return nil, err
@@ -137,6 +137,9 @@ func checkReceiptFiles(command *cobra.Command, audit *proof.Audit, paths []strin
 	}
 	var postponed []postponedReceipt
 	chain := audit.GetChain().SelectMarketID(audit.GetChain().MarketID)
+	isOwn := func(receipt *proof.Receipt) bool {
+		return receipt.Round == audit.Round && receipt.AuctionIdentity == network.Hash{}
+	}
 	checkReceipt := func(saved *proof.SavedBid) error {
 		finding, err := saved.Verify(chain)
 		// Only the receipt counts here, and the export has all leaves.
@@ -145,17 +148,17 @@ func checkReceiptFiles(command *cobra.Command, audit *proof.Audit, paths []strin
 		}
 		// Another receipt may need the rosters that this entry holds.
 		chain = finding.GetChain()
-		if receipt := finding.Receipt; receipt.Round == audit.Round && !audit.HasBid(receipt.BidHash) {
+		if receipt := finding.Receipt; isOwn(receipt) && !audit.HasBid(receipt.BidHash) {
 			return fmt.Errorf("the export is valid, but round %d lacks the acknowledged bid %s", audit.Round, receipt.BidID)
 		}
 		return nil
 	}
 	for _, path := range paths {
-		err := readReceipts(command, path, audit.Round, func(saved *proof.SavedBid) error {
+		err := readReceipts(command, path, fmt.Sprint("round ", audit.Round), isOwn, func(saved *proof.SavedBid) error {
 			err := checkReceipt(saved)
 			if !errors.Is(err, network.ErrUnknownRoster) {
 				return err
-			} else if saved.GetReceipt().Round == audit.Round {
+			} else if isOwn(saved.GetReceipt()) {
 				postponed = append(postponed, postponedReceipt{path, saved})
 			}
 			return nil
@@ -172,24 +175,24 @@ func checkReceiptFiles(command *cobra.Command, audit *proof.Audit, paths []strin
 	return nil
 }
 
-// readReceipts calls visit for each entry of a file that has a receipt, and fails unless one is for round.
-func readReceipts(command *cobra.Command, path string, round network.Round, visit func(*proof.SavedBid) error) error {
+// readReceipts calls visit for each entry of a file that has a receipt, and fails unless isOwn holds for one. subject names what those are for.
+func readReceipts(command *cobra.Command, path string, subject string, isOwn func(*proof.Receipt) bool, visit func(*proof.SavedBid) error) error {
 	input, err := openInput(command, path)
 	if err != nil {
 		return err
 	}
 	defer input.Close()
-	hasRound := false
+	hasOwn := false
 	err = proof.ReadSavedBids(input, func(saved *proof.SavedBid) error {
 		receipt := saved.GetReceipt()
 		if receipt == nil {
 			return nil
 		}
-		hasRound = hasRound || receipt.Round == round
+		hasOwn = hasOwn || isOwn(receipt)
 		return visit(saved)
 	})
-	if err == nil && !hasRound {
-		return fmt.Errorf("found no receipt for round %d", round)
+	if err == nil && !hasOwn {
+		return fmt.Errorf("found no receipt for %s", subject)
 	}
 	return err
 }

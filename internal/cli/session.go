@@ -52,6 +52,10 @@ type session struct {
 	// credential replaces key in the exchange's commands.
 	credential client.Credential
 	timeout    time.Duration
+	// auction is nil without --auction.
+	auction *client.Auction
+	// auctionWaits maps an auctionWait to the function that returns its auction.
+	auctionWaits sync.Map
 }
 
 // sessionFlags selects the common flags of a command.
@@ -62,6 +66,8 @@ type sessionFlags struct {
 	timeout time.Duration
 	// sendsBids adds --send-margin.
 	sendsBids bool
+	// takesAuction adds --auction.
+	takesAuction bool
 	// pinnable adds --node.
 	pinnable bool
 	// readsBids adds --accept-incomplete, --openers and --trust-gateway-keys.
@@ -112,7 +118,7 @@ func addChainFlags(command *cobra.Command) (loadChain func() (*network.Chain, er
 
 // attachSession adds the common flags to command and makes it call run with a connected client.
 func attachSession(command *cobra.Command, flags sessionFlags, run func(s *session, arguments []string) error) *cobra.Command {
-	var keyPath, openersPath, rosterPath string
+	var keyPath, openersPath, rosterPath, auctionName string
 	var options client.Options
 	var timeout time.Duration
 	networkPath := addNetworkFlag(command)
@@ -128,6 +134,9 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 	if flags.sendsBids {
 		command.Flags().DurationVar(&options.SendMargin, "send-margin", client.DefaultSendMargin,
 			"send no bid this close to its trigger time, so that a delayed one does not arrive after its key")
+	}
+	if flags.takesAuction {
+		command.Flags().StringVar(&auctionName, "auction", "", "the `NAME` of the auction that the bids are for, instead of a round")
 	}
 	if flags.pinnable {
 		command.Flags().StringVar(&options.ReleaseURL, "node", "", "read releases only from the keyper or gateway at `URL`")
@@ -213,6 +222,13 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 			var cancel context.CancelFunc
 			s.ctx, cancel = withTimeout(s.ctx, timeout)
 			defer cancel()
+		}
+		if command.Flags().Changed("auction") {
+			if s.auction, err = s.fetchAuction(auctionName); flags.concernsEarlierBid && err != nil && !errors.Is(err, client.ErrUnknownAuction) {
+				return unknownOutcomeError{fmt.Errorf("an earlier call may have stored the bid: %w", err)}
+			} else if err != nil {
+				return err
+			}
 		}
 		return run(s, arguments)
 	}

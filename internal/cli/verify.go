@@ -16,7 +16,7 @@ import (
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "verify FILE...", Short: "Verify any saved evidence offline", Args: cobra.MinimumNArgs(1),
-		Long: "Reads proof files, round exports, and the receipts, inclusion proofs and releases of the CLI, either SDK or the HTTP API.\n" +
+		Long: "Reads proof files, exports, auctions, and the receipts, inclusion proofs and releases of the CLI, either SDK or the HTTP API.\n" +
 			"It also fails if two files disagree on the bids of a round. The files are valid only if the exit status is 0.",
 		Example: "  tuvalo verify receipt.json check.json round-42.jsonl --network network.json",
 	}
@@ -31,9 +31,7 @@ func newVerifyCommand() *cobra.Command {
 			return err
 		}
 		set := proof.NewEvidenceSet(chain, len(paths), func(path string, finding proof.Finding) error {
-			if finding.Kind != proof.FindingUnsigned {
-				anchors.addRound(finding.Round, finding.AnchorStatus)
-			}
+			anchors.addFinding(finding)
 			return printFinding(command, path, finding)
 		})
 		savedBidsEnd := len(paths)
@@ -133,9 +131,22 @@ func describeDetails(finding proof.Finding) string {
 	return details
 }
 
+// describeBidSet names the round of finding, or its auction's closing round.
+func describeBidSet(finding proof.Finding) string {
+	if finding.Auction != nil {
+		return fmt.Sprintf("closing round %d of auction %s", finding.Round, finding.Auction.Name)
+	} else if finding.AuctionIdentity != (network.Hash{}) {
+		return fmt.Sprintf("closing round %d of the auction with the identity %s", finding.Round, finding.AuctionIdentity)
+	}
+	return fmt.Sprint("round ", finding.Round)
+}
+
 func describeFinding(finding proof.Finding) string {
-	details := describeDetails(finding)
+	details, genesis := describeDetails(finding), finding.GetChain().Genesis
 	switch finding.Kind {
+	case proof.FindingAuction:
+		return fmt.Sprintf("auction %s, at version %d, %s; by its terms it %s",
+			finding.Auction.Name, finding.Auction.Version, describeAuctionState(genesis, finding.Auction), describeTerms(genesis, finding.Auction.Terms))
 	case proof.FindingUnsigned:
 		return "an entry without a receipt"
 	case proof.FindingRelease:
@@ -143,13 +154,17 @@ func describeFinding(finding proof.Finding) string {
 	case proof.FindingProof:
 		return fmt.Sprintf("round %d opened by %s, %s", finding.Round, formatTime(finding.Opening.OpenedAt), details)
 	case proof.FindingExport:
-		return fmt.Sprintf("round %d opened by %s with %d bids, %s", finding.Round, formatTime(finding.Opening.OpenedAt), *finding.BidCount, details)
+		return fmt.Sprintf("%s opened by %s with %d bids, %s", describeBidSet(finding), formatTime(finding.Opening.OpenedAt), *finding.BidCount, details)
 	case proof.FindingReceipt:
-		return fmt.Sprintf("bid %s of trader %s was acknowledged for round %d", finding.Receipt.BidID, finding.Receipt.Trader, finding.Round)
+		description := fmt.Sprintf("bid %s of trader %s was acknowledged for %s", finding.Receipt.BidID, finding.Receipt.Trader, describeBidSet(finding))
+		if finding.Auction != nil {
+			description += ", which " + describeAuctionState(genesis, finding.Auction)
+		}
+		return description
 	}
 	subject := fmt.Sprint("bid hash ", finding.BidHash)
 	if finding.Receipt != nil {
 		subject = fmt.Sprint("acknowledged bid ", finding.Receipt.BidID)
 	}
-	return fmt.Sprintf("%s %s among the %d bids of round %d, %s", subject, describeMembership(*finding.Included), *finding.BidCount, finding.Round, details)
+	return fmt.Sprintf("%s %s among the %d bids of %s, %s", subject, describeMembership(*finding.Included), *finding.BidCount, describeBidSet(finding), details)
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/demo/secondprice"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -49,26 +50,57 @@ func (d *demo) getTraderName(identity network.Identity) string {
 
 func formatPrice(cents uint64) string { return fmt.Sprintf("$%d.%02d", cents/100, cents%100) }
 
-// runAuction seals a random price per trader, calls afterBidding, then opens, settles and proves the round.
-func (d *demo) runAuction(ctx context.Context, round network.Round, afterBidding func()) (Auction, error) {
-	triggerTime := d.cluster.Genesis.GetTriggerTime(round)
-	prices := map[network.Hash]uint64{}
-	for index, trader := range d.traders {
+type sealFunc = func(ctx context.Context, trader ed25519.PrivateKey, payload []byte) (*bid.Sealed, error)
+
+// submitPrices seals a random price per trader, and adds it to prices under its bid hash.
+func (d *demo) submitPrices(ctx context.Context, traders []trader, seal sealFunc, prices map[network.Hash]uint64) error {
+	for _, trader := range traders {
 		price := reservePrice + rand.Uint64N(reservePrice)
-		sealed, err := d.client.Seal(ctx, trader.key, round, strconv.AppendUint(nil, price, 10))
+		sealed, err := seal(ctx, trader.key, strconv.AppendUint(nil, price, 10))
 		if err != nil {
-			return Auction{}, err
-		}
-		if index == 0 {
-			d.printf("  Traders seal bids to round %d under the key of epoch %d. Nobody can read them before %s.", round, sealed.Epoch, triggerTime.Local().Format(time.TimeOnly))
+			return err
 		}
 		start := time.Now()
 		receipt, err := d.client.Submit(ctx, sealed)
 		if err != nil {
-			return Auction{}, err
+			return err
 		}
 		prices[receipt.BidHash] = price
 		d.printf("    %s  sealed %x...  stored durably in %s", trader.name, sealed.Point[:12], formatLatency(time.Since(start)))
+	}
+	return nil
+}
+
+// settlePrices checks that bids have exactly prices, and sells to the highest.
+func (d *demo) settlePrices(bids []client.OpenedBid, prices map[network.Hash]uint64) (*secondprice.Sale, error) {
+	if len(bids) != len(prices) {
+		return nil, fmt.Errorf("%d bids have opened, expected %d", len(bids), len(prices))
+	}
+	for _, opened := range bids {
+		price, err := strconv.ParseUint(string(opened.Payload), 10, 64)
+		if err != nil || price != prices[opened.Hash] {
+			return nil, fmt.Errorf("bid %s did not open to the price that was sealed", opened.ID)
+		}
+		d.printf("    %s  bid %s", d.getTraderName(opened.Trader), formatPrice(price))
+	}
+	sale := secondprice.Settle(bids, reservePrice)
+	d.printf("  Winner: %s, who bid %s and pays the second price, %s.", d.getTraderName(sale.Winner), formatPrice(sale.HighestBid), formatPrice(sale.Price))
+	return sale, nil
+}
+
+// runAuction seals a random price per trader, calls afterBidding, then opens, settles and proves the round.
+func (d *demo) runAuction(ctx context.Context, round network.Round, afterBidding func()) (Auction, error) {
+	entry, err := d.client.GetScheduleEntry(ctx, round)
+	if err != nil {
+		return Auction{}, err
+	}
+	d.printf("  Traders seal bids to round %d under the key of epoch %d. Nobody can read them before %s.", round, entry.Assignment.Epoch, d.formatTriggerTime(round))
+	prices := map[network.Hash]uint64{}
+	seal := func(ctx context.Context, trader ed25519.PrivateKey, payload []byte) (*bid.Sealed, error) {
+		return d.client.Seal(ctx, trader, round, payload)
+	}
+	if err := d.submitPrices(ctx, d.traders, seal, prices); err != nil {
+		return Auction{}, err
 	}
 	afterBidding()
 
@@ -76,20 +108,11 @@ func (d *demo) runAuction(ctx context.Context, round network.Round, afterBidding
 	if err != nil {
 		return Auction{}, err
 	}
-	d.printf("  Round %d opened %s after its trigger time:", round, formatLatency(time.Since(triggerTime)))
-	if len(opened.Bids) != len(prices) {
-		return Auction{}, fmt.Errorf("round %d has %d bids, expected %d", round, len(opened.Bids), len(prices))
+	d.printf("  Round %d opened %s after its trigger time:", round, formatLatency(time.Since(d.cluster.Genesis.GetTriggerTime(round))))
+	auction := Auction{BidCount: len(opened.Bids)}
+	if auction.Sale, err = d.settlePrices(opened.Bids, prices); err != nil {
+		return Auction{}, err
 	}
-	for _, bid := range opened.Bids {
-		price, err := strconv.ParseUint(string(bid.Payload), 10, 64)
-		if err != nil || price != prices[bid.Hash] {
-			return Auction{}, fmt.Errorf("bid %s did not open to the price that was sealed", bid.ID)
-		}
-		d.printf("    %s  bid %s", d.getTraderName(bid.Trader), formatPrice(price))
-	}
-	auction := Auction{Sale: secondprice.Settle(opened.Bids, reservePrice), BidCount: len(opened.Bids)}
-	d.printf("  Winner: %s, who bid %s and pays the second price, %s.", d.getTraderName(auction.Winner), formatPrice(auction.HighestBid), formatPrice(auction.Price))
-
 	if auction.Opening, err = d.auditRound(ctx, opened); err != nil {
 		return Auction{}, err
 	}

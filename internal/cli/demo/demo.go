@@ -1,5 +1,6 @@
 // Package demo runs two auctions on a temporary devnet and narrates them: one
 // with every keyper, and one under a new key with only a threshold of them.
+// Around those it runs two tenders, of which it postpones one and cancels the other.
 // It checks what it shows, and removes its processes and files on every path.
 package demo
 
@@ -120,6 +121,12 @@ func (d *demo) runAuctions(ctx context.Context) error {
 		return err
 	}
 
+	d.printf("\nTwo tenders: one is postponed, and one is cancelled")
+	tenderPrices, err := d.startTenders(ctx)
+	if err != nil {
+		return err
+	}
+
 	round, err := d.client.FindRoundAfter(ctx, biddingRounds)
 	if err != nil {
 		return err
@@ -141,7 +148,12 @@ func (d *demo) runAuctions(ctx context.Context) error {
 		}
 		d.printf("  Killed %d of %d keypers with SIGKILL. Exactly the threshold of %d remains.", len(stoppedKeypers), len(roster.Keypers), roster.Threshold)
 	})
-	return err
+	if err != nil {
+		return err
+	}
+
+	d.printf("\nThe postponed tender opens")
+	return d.openTender(ctx, tenderPrices)
 }
 
 // findRoundOfLaterEpoch returns the nearest round after epoch that leaves time for bidding.
