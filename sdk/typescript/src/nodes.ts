@@ -16,8 +16,6 @@ import type { Role } from "./roster.js";
 
 /** How long all asked nodes may be silent before another one is asked too. */
 export const HEDGE_DELAY_MS = 150;
-/** Leaves room for a slow fsync or a garbage collection. */
-const MIN_UPLOAD_HEDGE_DELAY_MS = 25;
 /** Bounds how long a wrong local clock can postpone a hedge. */
 export const MAX_HEDGE_WAIT_MS = 2000;
 /** Applies until an answer is due. */
@@ -68,6 +66,8 @@ export interface CallPlan {
   committee?: Member[];
   /** The Unix time in milliseconds before which a long poll is expected to be silent. */
   dueAtMs?: number;
+  /** Replaces `HEDGE_DELAY_MS`. */
+  baseHedgeDelayMs?: number;
   extraHedgeDelayMs?: number;
   /** Makes further nodes join a silent one singly, for a call whose copies add to an overload. */
   hedgesSingly?: boolean;
@@ -198,15 +198,12 @@ export class NodePool {
    * all have been silent for the hedge delay. It throws the nodes' refusal, or the reason why `scope` ended.
    */
   call<T>(scope: Scope, plan: CallPlan, attempt: Attempt<T>): Promise<T> {
-    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, hedgesSingly, getUploadTimeMs, tryAddHedge, excluded, refusalCount } = plan;
+    const { roles, committee, dueAtMs = 0, baseHedgeDelayMs = HEDGE_DELAY_MS, extraHedgeDelayMs = 0, hedgesSingly, getUploadTimeMs, tryAddHedge, excluded, refusalCount } = plan;
     const listNodes = () => this.listCandidates(roles, committee).filter((endpoint) => !excluded?.includes(endpoint));
     const active = new Map<Endpoint, ActiveAttempt>();
     const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, Refusal>()];
     const timeoutsMs = new Map<Endpoint, number>();
     let timer: ReturnType<typeof setTimeout> | undefined;
-    // Once the latency of uploads is known, a hedge must reach the round of its bids, however short the period is.
-    const uploadHedgeDelayMs = Math.min(Math.max(this.chain.genesis.periodMs / 4, MIN_UPLOAD_HEDGE_DELAY_MS), HEDGE_DELAY_MS);
-    const baseHedgeDelayMs = getUploadTimeMs && extraHedgeDelayMs > 0 ? uploadHedgeDelayMs : HEDGE_DELAY_MS;
     let passCount = 0;
     const initialFailureCount = this.#failureCount;
 

@@ -4,7 +4,7 @@ import { pollUntilAborted, Scope } from "./deadline.js";
 import { createExposureError, deliveries, isExposed, isUnsent } from "./due-rounds.js";
 import { hasCause, HttpStatusError, type Limit, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
 import { Limit as WireLimit, type Refusal, RefusalReason as WireReason, type SubmitBidsResponse, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
-import type { Endpoint, NodePool } from "./nodes.js";
+import { type Endpoint, HEDGE_DELAY_MS, type NodePool } from "./nodes.js";
 import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Receipt, verifyReceipt } from "./statements.js";
 import { UploadWindow, type WindowEntry } from "./upload-window.js";
@@ -15,6 +15,8 @@ const MAX_BATCH_BIDS = 1024;
 /** Leaves room for one more bid and the framing below 1 MiB, nginx's default limit on a request. */
 const MAX_BATCH_BYTES = (1 << 20) - (32 << 10);
 const MAX_QUEUED_BIDS = 1 << 16;
+/** Leaves room for a slow fsync or a garbage collection. */
+const MIN_HEDGE_DELAY_MS = 25;
 const WARNING_INTERVAL_MS = 1000;
 /** How often an unanswered request checks whether a round of its bids has become due. */
 const EXPOSURE_CHECK_INTERVAL_MS = 4;
@@ -130,6 +132,12 @@ export class Submitter {
     }
   }
 
+  /** Lets a hedge reach the round of its bids, although the period is shorter than `HEDGE_DELAY_MS`. */
+  #getBaseHedgeDelayMs(): number {
+    if (this.#meanLatencyMs === 0) return HEDGE_DELAY_MS;
+    return Math.min(Math.max(this.nodes.chain.genesis.periodMs / 4, MIN_HEDGE_DELAY_MS), HEDGE_DELAY_MS);
+  }
+
   /** Repeats the request until every submission has a verdict or has ended, and reports whether a gateway has answered. */
   async #sendBatch(batch: Submission[], entry: WindowEntry): Promise<boolean> {
     const waiting = new Set(batch);
@@ -144,7 +152,8 @@ export class Submitter {
     }
     try {
       const [getUploadTimeMs, tryAddHedge] = [() => this.#window.getMaxUploadTimeMs(), () => this.#window.tryAddHedge(entry)];
-      await this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true, getUploadTimeMs, tryAddHedge, extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
+      const delays = { baseHedgeDelayMs: this.#getBaseHedgeDelayMs(), extraHedgeDelayMs: 2 * this.#meanLatencyMs };
+      await this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true, getUploadTimeMs, tryAddHedge, ...delays }, async (gateway, signal) => {
         try {
           const verdicts = await this.#sendRequest(gateway, signal, waiting);
           isAnswered ||= verdicts.length > 0;

@@ -37,7 +37,7 @@ async function createPoolWithDroppedConnections(context, gatewayCount) {
   }
   await new Promise(setImmediate); // The connections return to the pool.
   const roster = { version: 0n, gateways, registries: [], keypers: [], markets: [] };
-  return new NodePool({ getGateways: () => gateways, getLatestRoster: () => roster, getRoster: () => roster });
+  return new NodePool({ genesis: { periodMs: 1000 }, getGateways: () => gateways, getLatestRoster: () => roster, getRoster: () => roster });
 }
 
 const calls = {

@@ -12,7 +12,7 @@ import { Submitter } from "../dist/submit.js";
 
 function createChain(server) {
   const gateways = [{ name: "gateway", url: `http://127.0.0.1:${server.address().port}` }];
-  return { getGateways: () => gateways, getLatestRoster: () => ({ version: 0n, gateways, registries: [], keypers: [], markets: [] }), getRoster: () => ({ keypers: [] }) };
+  return { genesis: { periodMs: 1000 }, getGateways: () => gateways, getLatestRoster: () => ({ version: 0n, gateways, registries: [], keypers: [], markets: [] }), getRoster: () => ({ keypers: [] }) };
 }
 
 /** Submits a bid whose round becomes due during the dial. Returns the error, and the size of the bodies that the gateway has received. */
