@@ -72,7 +72,7 @@ func BenchmarkStep(b *testing.B) {
 		name string
 		run  func()
 	}{
-		{"deal", func() { h.session.newDealing(0, secrets) }},
+		{"deal", func() { h.session.newDealing(0, secrets, func() {}) }},
 		{"parse-dealing", func() { _, _ = h.session.Parse(data) }},
 		{"verify-dealing", func() { _, _ = h.session.Verify(data) }},
 		{"diffie-hellman", func() { curve.MultiplySecretG1(&entry.dealing.ephemeralKey, &scalar) }},

@@ -74,6 +74,9 @@ type dealerState struct {
 // Board is the state of one DKG. To rebuild it, apply GetEntries to a new board.
 // Apply needs exclusive access; the other methods only read.
 type Board struct {
+	// Yield is called between the parts of the epoch record's computation, and may block. The default does nothing.
+	Yield func()
+
 	session *Session
 	phase   Phase
 	entries []*Entry
@@ -92,7 +95,7 @@ type Board struct {
 func NewBoard(session *Session) *Board {
 	dealerCount := len(session.GetAuthors(KindDealing).Keypers)
 	authorCount := max(dealerCount, len(session.roster.Keypers))
-	return &Board{session: session, answered: make([]bool, authorCount), dealers: make([]dealerState, dealerCount)}
+	return &Board{Yield: func() {}, session: session, answered: make([]bool, authorCount), dealers: make([]dealerState, dealerCount)}
 }
 
 // GetSession returns the board's session.
@@ -310,7 +313,7 @@ func (b *Board) computeRecord() {
 	for _, dealer := range b.combination.dealers {
 		polynomials = append(polynomials, b.dealers[dealer].dealing.commitments)
 	}
-	sum := b.combination.combineCommitments(polynomials)
+	sum := b.combination.combineCommitments(polynomials, b.Yield)
 	record := network.EpochRecord{
 		Epoch:         session.epoch,
 		RosterVersion: session.roster.Version,
@@ -318,6 +321,7 @@ func (b *Board) computeRecord() {
 		PublicKey:     sum[0].Bytes(),
 	}
 	for index := range session.roster.Keypers {
+		b.Yield()
 		value := sum.evaluate(network.KeyperIndex(index))
 		record.VerificationKeys = append(record.VerificationKeys, new(bls12381.G1Affine).FromJacobian(&value).Bytes())
 	}

@@ -42,9 +42,10 @@ func (c *combination) combineShares(getShare func(dealer network.KeyperIndex) fr
 }
 
 // combineCommitments returns the commitments, in the subgroup, to the epoch's polynomial. polynomials[i] is that of c.dealers[i].
-func (c *combination) combineCommitments(polynomials []commitments) commitments {
+func (c *combination) combineCommitments(polynomials []commitments, yield func()) commitments {
 	sums := make(commitments, len(polynomials[0]))
 	for degree := range sums {
+		yield()
 		sum := c.sumCoefficient(polynomials, degree)
 		if !c.scale.IsOne() || !sum.IsInSubGroup() {
 			scaleSubgroupComponent(&sum, &c.scale)

@@ -121,11 +121,13 @@ func (c *coverageStatement) prove(shares []fr.Element, secret *fr.Element, yield
 		}
 	}
 
+	yield()
 	ephemeralKeys := curve.MultiplyBySecretScalars(&generator, scalars)
 	weights, padSums := c.computeWeights(ephemeralKeys, proof), make([]fr.Element, repetitionCount)
 	for j := range padSums {
 		padSums[j] = weights.InnerProduct(firstPads[j])
 	}
+	yield()
 	proof.challenge = c.computeChallenge(weights, curve.MultiplyBySecretScalars(&generator, padSums))
 	for j := range proof.repetitions {
 		opened := proof.getOpenedKeyIndex(j)
@@ -139,6 +141,7 @@ func (c *coverageStatement) prove(shares []fr.Element, secret *fr.Element, yield
 // A closed key needs no subgroup check. One outside the subgroup could not have been opened, so
 // its repetition is one of those whose challenge bit the dealer had to guess.
 func (c *coverageStatement) verify(proof *coverageProof, yield func()) error {
+	yield()
 	scalars := make([]fr.Element, repetitionCount)
 	for j := range scalars {
 		scalars[j] = proof.repetitions[j].openedScalar
@@ -166,6 +169,7 @@ func (c *coverageStatement) verify(proof *coverageProof, yield func()) error {
 		weighted := c.dealing.commitments.evaluateScaled(member.index, &weights[i])
 		shareCommitment.Add(&shareCommitment, &weighted)
 	}
+	yield()
 	padCommitments := curve.MultiplyByPublicScalars(&generator, sums)
 	for j := range padCommitments {
 		if proof.getOpenedKeyIndex(j)%2 == 1 {

@@ -36,7 +36,7 @@ type coveredDealing struct {
 func (h *harness) buildCoveredDealing(dealer index, edit func(*dealing)) *coveredDealing {
 	secrets, err := h.session.readDealerSecrets(rand.Reader)
 	require.NoError(h, err)
-	d := h.session.newDealing(dealer, secrets)
+	d := h.session.newDealing(dealer, secrets, func() {})
 	edit(d)
 	h.session.proveDealing(dealer, d, secrets)
 	entry, err := h.session.Verify(h.signEntry(dealer, KindDealing, d.encode()))

@@ -58,12 +58,13 @@ func (d *dealerSecrets) computeShares(recipients []recipient) (shares []fr.Eleme
 }
 
 // newDealing returns a dealing that still lacks its proof.
-func (s *Session) newDealing(dealer network.KeyperIndex, secrets *dealerSecrets) *dealing {
+func (s *Session) newDealing(dealer network.KeyperIndex, secrets *dealerSecrets, yield func()) *dealing {
 	d := &dealing{
 		ephemeralKey: curve.MultiplyGenerator(&secrets.ephemeral),
 		ciphertexts:  make([]fr.Element, len(s.roster.Keypers)),
 	}
 	for degree := range secrets.coefficients {
+		yield()
 		multiply := curve.MultiplyGenerator
 		if degree == 0 && s.IsResharing() {
 			multiply = curve.MultiplySecretGenerator // This coefficient is a long-term secret.
@@ -71,6 +72,7 @@ func (s *Session) newDealing(dealer network.KeyperIndex, secrets *dealerSecrets)
 		d.commitments = append(d.commitments, multiply(&secrets.coefficients[degree]))
 	}
 	for i, getKey := range s.encryptionKeys {
+		yield()
 		// A member with an invalid key gets the ciphertext 0, and cannot complain.
 		if key, err := getKey(); err == nil {
 			recipient := network.KeyperIndex(i)

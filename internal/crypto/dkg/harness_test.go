@@ -112,7 +112,7 @@ func (h *harness) signEntry(author index, kind Kind, body []byte) []byte {
 func (h *harness) buildDealing(dealer index, edit func(*dealing)) []byte {
 	secrets, err := h.session.readDealerSecrets(rand.Reader)
 	require.NoError(h, err)
-	d := h.session.newDealing(dealer, secrets)
+	d := h.session.newDealing(dealer, secrets, func() {})
 	edit(d)
 	h.session.proveDealing(dealer, d, secrets)
 	return h.signEntry(dealer, KindDealing, d.encode())

@@ -132,8 +132,7 @@ func (p *Participant) getDealingStep() (Step, error) {
 }
 
 func (s *Session) buildDealingStep(identity ed25519.PrivateKey, dealer network.KeyperIndex, secrets *dealerSecrets, head *LogHead, yield func()) Step {
-	yield()
-	d := s.newDealing(dealer, secrets)
+	d := s.newDealing(dealer, secrets, yield)
 	d.logHead = head
 	s.proveDealing(dealer, d, secrets)
 	step := Step{Entry: s.signEntry(identity, dealer, KindDealing, d.encode())}

@@ -79,7 +79,7 @@ func (h *resharingHarness) postDealings(dealers ...index) {
 func (h *resharingHarness) postEditedDealing(dealer index, share *threshold.SecretShare, edit func(*dealing)) error {
 	secrets, err := h.session.readResharingSecrets(dealer, share, &testHead, rand.Reader)
 	require.NoError(h, err)
-	d := h.session.newDealing(dealer, secrets)
+	d := h.session.newDealing(dealer, secrets, func() {})
 	d.logHead = new(testHead)
 	edit(d)
 	h.session.proveDealing(dealer, d, secrets)

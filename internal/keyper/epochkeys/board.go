@@ -109,7 +109,7 @@ func (c *BoardCopy) PlanOperation(task Task, yield func()) (Operation, error) {
 	if count := uint64(len(c.fetched.GetEntries())); count < task.RelevantCount {
 		return FetchEntries{&peerpb.BoardRequest{Epoch: uint64(task.Epoch), FirstIndex: count}}, nil
 	}
-	c.participant.Yield = yield
+	c.participant.Yield, c.board.Yield = yield, yield
 	if task.Scheduled != nil && !task.hasShare() && len(c.board.GetEntries()) == 0 {
 		if share := c.deriveScheduledShare(task); share != nil {
 			return SaveShare{EpochHash: task.Scheduled.Hash, Share: share}, nil

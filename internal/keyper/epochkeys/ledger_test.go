@@ -108,7 +108,11 @@ func TestQuietDelayCoversTheTimeAroundATrigger(t *testing.T) {
 			t.Errorf("%d ms after a trigger the delay is %s, expected %d ms", sinceMillis, delay, expectedMillis)
 		}
 	}
-	if delay := epochkeys.GetQuietDelay(100*time.Millisecond, 0); delay != 0 {
-		t.Errorf("a period of 100 ms gives the delay %s, which would starve the DKG", delay)
+}
+
+func TestQuietDelayAtTenRoundsASecondLeavesMostOfThePeriod(t *testing.T) {
+	for sinceMillis, expectedMillis := range map[time.Duration]time.Duration{0: 10, 10: 0, 79: 0, 80: 30, 109: 1, 110: 0} {
+		delay := epochkeys.GetQuietDelay(100*time.Millisecond, sinceMillis*time.Millisecond)
+		require.Equal(t, expectedMillis*time.Millisecond, delay, "%d ms after a trigger", sinceMillis)
 	}
 }

@@ -14,8 +14,9 @@ const (
 	// MaxEpochsAhead is two days of hourly keys. It leaves a quarter of MaxBoardCount for epochs that await their erasure.
 	MaxEpochsAhead = 48
 
-	// MinQuietPeriod is the shortest period at which DKG work avoids the releases. A shorter one leaves no room.
-	MinQuietPeriod = 250 * time.Millisecond
+	// minAlignedPeriod is the shortest period at which a DKG starts just after a release. In a shorter one
+	// the leader would plan too rarely to meet that moment, and only the keypers' pauses protect the releases.
+	minAlignedPeriod = 250 * time.Millisecond
 
 	// firstRoundDelay lets every node learn the first assignment before its first round is due.
 	// It exceeds anchor.Abstention, because a new registry node can neither countersign nor deny an earlier round.

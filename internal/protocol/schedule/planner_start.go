@@ -29,7 +29,7 @@ func (p *Planner) isStartDue(s *State, observation Observation) bool {
 	}
 	genesis := s.chain.Genesis
 	period := genesis.GetPeriod()
-	if epoch, _ := s.GetScheduleEnd(); epoch == 0 || period < MinQuietPeriod {
+	if epoch, _ := s.GetScheduleEnd(); epoch == 0 || period < minAlignedPeriod {
 		return true
 	}
 	// A DKG must not compete with a release, so it starts just after one.
