@@ -79,7 +79,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The schedule reaches less than one epoch ahead."}
       - alert: TuvaloDkgFailing
-        expr: tuvalo_dkg_consecutive_failures >= 3
+        expr: tuvalo_dkg_consecutive_failures >= 3 or tuvalo_dkg_long_term_failures >= 3
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The last 3 or more DKGs were aborted."}

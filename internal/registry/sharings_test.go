@@ -2,19 +2,26 @@ package registry_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -180,4 +187,50 @@ func TestCheatedKeypersDeriveLongTermSharesFromARegistryThatHasLostTheBoard(t *t
 	stopNodes(present...)
 	startNodes(victim)
 	c.waitForShares(entry, victim)
+}
+
+func TestRegistryRefusesADealingThatNamesNoRecordOfTheLog(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	c.startAll()
+	c.waitForSecondEpoch()
+	key := c.waitForLongTermKey()
+	c.waitForShares(asEntry(key), c.keypers...)
+	c.createAuction("tender", key, time.Hour)
+	dealer := c.keypers[0]
+	share, _ := dealer.manager.GetSecretShare(key.Record.Epoch)
+	c.restartKeypers(true)
+	var head atomic.Pointer[peerpb.BoardHead]
+	dealer.runtime.Mesh.Handle(transport.KindBoardHead, func(_ network.Identity, payload []byte) {
+		if received := new(peerpb.BoardHead); proto.Unmarshal(payload, received) == nil {
+			head.Store(received)
+		}
+	})
+	successors := c.addNodes(network.RoleKeyper, 4)
+	startNodes(successors...)
+	c.changeRoster(c.registries[0], successors, c.registries)
+
+	postDealing := func(logHead dkg.LogHead) error {
+		boards := head.Load().GetSharings()
+		if len(boards) == 0 || boards[len(boards)-1].GetPreviousEpoch() == 0 {
+			return errors.New("no resharing is running")
+		}
+		board, chain := boards[len(boards)-1], dealer.follower.GetChain()
+		session, err := schedule.NewSession(chain.ID, network.Epoch(board.GetEpoch()), chain.GetLatestRoster(), board.GetCoverage(), key)
+		require.NoError(t, err)
+		step, err := session.Reshare(dealer.keys.Identity, share, logHead, rand.Reader, func() {})
+		require.NoError(t, err)
+		encoded, err := proto.Marshal(schedule.NewEntryCommand(step.Entry, step.CoverageProof))
+		require.NoError(t, err)
+		_, err = dealer.runtime.Mesh.Call(t.Context(), c.registries[0].Identity, transport.KindBoardPost, encoded)
+		return err
+	}
+	c.WaitUntil("the handover has begun", func() bool { return len(c.readSharings().Unshared) == 1 })
+	log := c.readSharings()
+	for _, logHead := range []dkg.LogHead{{Index: log.HeadIndex, Hash: network.Hash{1}}, {Index: log.HeadIndex + 1, Hash: log.HeadHash}} {
+		c.WaitUntil(fmt.Sprintf("the refusal of head %v", logHead), func() bool {
+			return strings.Contains(fmt.Sprint(postDealing(logHead)), "which this node does not have")
+		})
+	}
+	c.WaitUntil("a dealing is accepted", func() bool { return postDealing(dkg.LogHead{Index: log.HeadIndex, Hash: log.HeadHash}) == nil })
 }

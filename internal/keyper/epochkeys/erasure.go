@@ -56,13 +56,17 @@ func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epo
 	for err == nil && entry.Assignment.Epoch <= epoch {
 		committee, lastRound := entry.Epoch.Roster, entry.Assignment.LastRound
 		entry, err = m.config.Schedule.GetEntry(lastRound + 1)
-		if err != nil || !schedule.ChangesCommittee(committee, entry.Epoch.Roster) {
+		if err != nil || committee.Version == entry.Epoch.Roster.Version {
 			continue
 		}
-		// Without the handover, pending auctions could never open. So no deadline applies to it.
-		lastLock, handoverErr := m.checkAuctionHandover(ctx, entry.Epoch.Roster)
+		// Without the handover, pending auctions could never open. So no deadline applies to it. It is
+		// checked at every new roster, because the auction log can have had a committee that no round had.
+		lastLock, handoverErr := m.checkAuctionHandover(entry.Epoch.Roster)
 		if handoverErr != nil {
 			return handoverErr
+		}
+		if !schedule.ChangesCommittee(committee, entry.Epoch.Roster) {
+			continue
 		}
 		deadlineRound := lastRound + network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod())
 		if err = m.config.Releases.CheckArchived(ctx, lastRound); err == nil && m.config.CheckHandover != nil {

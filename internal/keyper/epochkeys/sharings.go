@@ -66,13 +66,10 @@ func (w *worker) syncSharing(epoch network.Epoch, board *BoardCopy) error {
 
 // checkAuctionHandover fails while the auctions depend on a committee before successor. Otherwise
 // it returns the last lock that such a committee has released, or 0.
-func (m *Manager) checkAuctionHandover(ctx context.Context, successor *network.Roster) (lastLock auction.LockNumber, _ error) {
-	if err := m.config.Auctions.WaitReplayed(ctx); err != nil {
-		return 0, err
-	}
+func (m *Manager) checkAuctionHandover(successor *network.Roster) (lastLock auction.LockNumber, _ error) {
 	latest, head, released := m.config.Schedule.GetChain().GetLatestRoster(), m.registry.getHead(), m.getReleasedLock()
 	sharings := m.readSharings(0)
-	// An empty log would pass every check below.
+	// A log that is not fetched or replayed yet is empty, and would pass every check below.
 	if head == nil || sharings.HeadIndex < head.GetAuctionIndex() {
 		return 0, fmt.Errorf("no registry node has confirmed that auction record %d is the last", sharings.HeadIndex)
 	}
