@@ -76,8 +76,12 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 		Role                string      `json:"role"`
 		SurvivingEntryCount uint64      `json:"surviving_entry_count"`
 		IncompleteRounds    roundRanges `json:"incomplete_rounds,omitempty"`
+		IncompleteAuctions  []string    `json:"incomplete_auctions,omitempty"`
 		LastScheduledRound  uint64      `json:"last_scheduled_round,omitzero"`
-	}{report.GetRole(), report.GetSurvivingEntryCount(), readRoundRanges(report.GetIncompleteRounds()), report.GetLastScheduledRound()}
+	}{
+		report.GetRole(), report.GetSurvivingEntryCount(), readRoundRanges(report.GetIncompleteRounds()), report.GetIncompleteAuctions(),
+		report.GetLastScheduledRound(),
+	}
 	advice := fmt.Sprintf(
 		"the schedule reaches round %d\nrepeat the roster proposals that were pending",
 		output.LastScheduledRound,
@@ -86,6 +90,9 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 		advice = fmt.Sprintf("rounds %s may lack acknowledged bids, and open only with --accept-incomplete\n"+
 			"if the group had lost its majority, recent enrolments and changes of the cutoff may be lost: check them\n"+
 			"in that case all delegated credentials have ended: issue new ones", output.IncompleteRounds)
+	}
+	if len(output.IncompleteAuctions) > 0 {
+		advice += fmt.Sprintf("\nthe auctions %q may lack acknowledged bids: ask the traders of those that are open to submit again", output.IncompleteAuctions)
 	}
 	return printResult(
 		command,

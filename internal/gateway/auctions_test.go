@@ -247,10 +247,16 @@ func TestSetOfAnAuctionIsAnchoredInTimeAndDeniedOtherwise(t *testing.T) {
 		inclusion, _ := n.waitForDecision(n.gateways[0], created, created.GetClosingRound(), network.Hash{1})
 		return inclusion.Anchor != nil
 	}))
+	registryClient := tuvalov1connect.NewAnchorServiceClient(http.DefaultClient, n.GetNodes(network.RoleRegistry)[0].URL)
 	wait.Until(t, wait.NewCheck("a denied set", func() bool {
 		created := createEmpty()
 		devnettest.StopNodes(n.gateways...)
-		time.Sleep(time.Until(n.Genesis.GetTriggerTime(created.GetClosingRound())))
+		// The registry denies the set although no gateway asks.
+		request := &tuvalov1.GetCountersignatureRequest{MarketId: created.Identity[:], Round: uint64(created.GetClosingRound())}
+		wait.Until(t, wait.NewCheck("a signature", func() bool {
+			response := requireValue(callUntilAvailable(n.fixture, registryClient.GetCountersignature, request))(t)
+			return len(response.GetDenial())+len(response.GetSignature()) > 0
+		}))
 		for _, member := range n.gateways {
 			member.Start()
 		}

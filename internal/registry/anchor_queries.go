@@ -77,8 +77,7 @@ func (q anchorQueries) serveFetch(ctx context.Context, from network.Identity, pa
 		case entry.IsDenied:
 			response.Denials = append(response.Denials, anchor.EncodeMessage(anchor.SignDenial(q.runtime.Keys.Identity, signingID, key)))
 		case isSigned || setkey.GetRound(key) > finished.Last:
-		case setkey.IsAuction(key) && setkey.GetRound(key) >= finished.First && entry.IsRecorded:
-			// Only this process can have signed the set, and its store has lost nothing.
+		case q.mayDenyAuctionSet(key, finished, entry):
 			unsignedSets = append(unsignedSets, key)
 		default:
 			inquiry.Rounds = append(inquiry.Rounds, uint64(key))
@@ -90,6 +89,14 @@ func (q anchorQueries) serveFetch(ctx context.Context, from network.Identity, pa
 		}
 	}
 	return proto.Marshal(response)
+}
+
+// mayDenyAuctionSet needs no inquiry if only this process can have signed the set, and its store has lost nothing.
+// finished must have been read before entry.
+func (q anchorQueries) mayDenyAuctionSet(key network.Round, finished roundset.Range, entry anchorstore.Entry) bool {
+	_, isSigned := entry.FindCopy(q.runtime.Self)
+	round := setkey.GetRound(key)
+	return setkey.IsAuction(key) && round >= finished.First && round <= finished.Last && entry.IsRecorded && !isSigned && !entry.IsDenied
 }
 
 // findDeniableRounds runs an anchor.Inquiry for each round of request.
@@ -209,9 +216,16 @@ func (q anchorQueries) findSet(signingID network.Hash, round network.Round) (mar
 
 // waitForEntry waits while the denial of round may be on its way to the disk.
 func (q anchorQueries) waitForEntry(ctx context.Context, marketID network.Hash, round network.Round) anchorstore.Entry {
-	for {
-		synced := q.synced.GetChannel()
+	for calledAt := time.Now(); ; {
+		synced, finished := q.synced.GetChannel(), q.getFinishedRounds()
 		entries, _ := q.readEntries(ctx, marketID, uint64(round)) // Only too many rounds fail it.
+		if q.mayDenyAuctionSet(round, finished, entries[0]) {
+			// Gateways that never ask must not leave the set undecided.
+			q.denyRounds(marketID, roundset.New(round, round))
+			if timeout := time.Until(calledAt.Add(copyTimeout)); timeout > 0 && wakeup.Wait(ctx, synced, min(timeout, denialTimeout)) {
+				continue
+			}
+		}
 		_, isSigned := entries[0].FindCopy(q.runtime.Self)
 		latest, receivedAt := q.follower.GetTrigger()
 		timeout := time.Until(receivedAt.Add(denialTimeout))

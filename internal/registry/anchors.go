@@ -177,6 +177,10 @@ func (s *anchorSigner) replicate(marketID network.Hash, roster *network.Roster, 
 func (s *anchorSigner) handleCopy(from network.Identity, payload []byte) {
 	signed, err := anchor.ParseMessage[anchor.Countersignature](payload)
 	marketID, isMarketKnown := s.follower.GetChain().FindGatewayMarket(signed.Offer.Gateway)
+	if err == nil {
+		// A liar could otherwise fill the store with a million keys for each round. The sender repeats a copy that is too early.
+		_, err = s.findSigningID(marketID, signed.Offer.Round)
+	}
 	if round := setkey.GetRound(signed.Offer.Round); err == nil && isMarketKnown && s.runtime.Chain.Genesis.CheckRound(round) == nil && s.isRecent(round) {
 		s.addRecord(anchorstore.Record{MarketID: marketID, Copy: anchor.Copy{Signer: from, Countersignature: signed}})
 	}

@@ -87,6 +87,8 @@ type RecoverGroupResponse struct {
 	IncompleteRounds []*IncompleteRounds `protobuf:"bytes,3,rep,name=incomplete_rounds,json=incompleteRounds,proto3" json:"incomplete_rounds,omitempty"`
 	// Set by the registry: the end of the restored schedule.
 	LastScheduledRound uint64 `protobuf:"varint,4,opt,name=last_scheduled_round,json=lastScheduledRound,proto3" json:"last_scheduled_round,omitempty"`
+	// Set by gateways, also for earlier recoveries: the names of the auctions that may lack acknowledged bids.
+	IncompleteAuctions []string `protobuf:"bytes,200,rep,name=incomplete_auctions,json=incompleteAuctions,proto3" json:"incomplete_auctions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *RecoverGroupResponse) GetLastScheduledRound() uint64 {
 		return x.LastScheduledRound
 	}
 	return 0
+}
+
+func (x *RecoverGroupResponse) GetIncompleteAuctions() []string {
+	if x != nil {
+		return x.IncompleteAuctions
+	}
+	return nil
 }
 
 // Consecutive rounds that may lack acknowledged bids, because the gateways were rebuilt.
@@ -210,12 +219,13 @@ const file_tuvalo_v1_recovery_proto_rawDesc = "" +
 	"\x18tuvalo/v1/recovery.proto\x12\ttuvalo.v1\"t\n" +
 	"\x13RecoverGroupRequest\x12-\n" +
 	"\x12ignore_unreachable\x18\x01 \x01(\bR\x11ignoreUnreachable\x12.\n" +
-	"\x13discard_lost_rounds\x18\x02 \x01(\bR\x11discardLostRounds\"\xda\x01\n" +
+	"\x13discard_lost_rounds\x18\x02 \x01(\bR\x11discardLostRounds\"\x8c\x02\n" +
 	"\x14RecoverGroupResponse\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x122\n" +
 	"\x15surviving_entry_count\x18\x02 \x01(\x04R\x13survivingEntryCount\x12H\n" +
 	"\x11incomplete_rounds\x18\x03 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x120\n" +
-	"\x14last_scheduled_round\x18\x04 \x01(\x04R\x12lastScheduledRound\"R\n" +
+	"\x14last_scheduled_round\x18\x04 \x01(\x04R\x12lastScheduledRound\x120\n" +
+	"\x13incomplete_auctions\x18\xc8\x01 \x03(\tR\x12incompleteAuctions\"R\n" +
 	"\x10IncompleteRounds\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +

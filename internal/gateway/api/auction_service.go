@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -129,7 +130,7 @@ func (s *auctionService) encodeSummary(current *auction.Auction) *tuvalov1.Aucti
 		},
 		Version: current.Version, Status: auctionStatuses[current.Status],
 		ClosingRounds: convert.Map(current.ClosingRounds, encodeRound), OpeningRound: uint64(current.GetOpeningRound()),
-		IncompleteClosingRounds: convert.Map(selectClosingRounds(current, s.barrier.GetIncompleteRounds()), encodeRound),
+		IncompleteClosingRounds: convert.Map(setkey.SelectClosingRounds(current, s.barrier.GetIncompleteRounds()), encodeRound),
 	}
 	if current.Lock != nil {
 		summary.LockNumber = uint64(current.Lock.Number)

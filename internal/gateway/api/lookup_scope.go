@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
@@ -52,9 +51,5 @@ func (s lookupScope) selectRounds(keys roundset.Set) roundset.Set {
 	if s.auction == nil {
 		return setkey.SelectRounds(keys)
 	}
-	return roundset.CollectRounds(selectClosingRounds(s.auction, keys))
-}
-
-func selectClosingRounds(current *auction.Auction, keys roundset.Set) []network.Round {
-	return slices.DeleteFunc(slices.Clone(current.ClosingRounds), func(round network.Round) bool { return !keys.Contains(setkey.Make(current.Number, round)) })
+	return roundset.CollectRounds(setkey.SelectClosingRounds(s.auction, keys))
 }

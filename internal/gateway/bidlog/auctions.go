@@ -22,7 +22,7 @@ import (
 // The close of a round closes every set of that round. But an auction stays open for months, and ends out of order.
 // So what rounds keep in the ID index and in the archive, which both follow a watermark, is in the state database:
 //
-//	'A' number trader bid ID  the bid's closing round, its time of receipt and its hash
+//	'A' number bid ID trader  the bid's closing round, its time of receipt and its hash
 //	'B' record type (1) key   the first archive record of that type; a RecordSettlement is the set's proof.BidSet
 //	'E' number                the closed round when the auction was known to be opened or cancelled
 //	'F' number                the auction has expired; no value
@@ -46,8 +46,9 @@ func makeAuctionKey(prefix byte, number auction.Number) []byte {
 	return statekv.AppendUint64([]byte{prefix}, number)
 }
 
+// makeAuctionIDKey puts the ID first, so that the database appends time-ordered ones and reads no table for a new one.
 func makeAuctionIDKey(number auction.Number, trader network.Identity, id bid.ID) []byte {
-	return slices.Concat(makeAuctionKey(prefixAuctionID, number), trader[:], id[:])
+	return slices.Concat(makeAuctionKey(prefixAuctionID, number), id[:], trader[:])
 }
 
 func makeAuctionRecordKey(key network.Round, recordType segment.RecordType) []byte {

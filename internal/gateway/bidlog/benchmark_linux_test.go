@@ -31,6 +31,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport/transporttest"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -40,6 +42,7 @@ import (
 var (
 	benchmarkDirectory = flag.String("directory", "", "data directory that the benchmarks reuse and keep; default: a temporary one")
 	usesRandomIDs      = flag.Bool("random-ids", false, "use random bid IDs instead of time-ordered ones")
+	usesAuctions       = flag.Bool("auctions", false, "store the bids of each round in an auction that closes then, and never expires")
 	roundBidCount      = flag.Int("round-bids", 20_480, "bids in each round of the benchmarks")
 	retentionRounds    = flag.Uint64("retention", 1<<40, "retention of the benchmarks, in rounds")
 )
@@ -112,6 +115,10 @@ func drawSubmission(random *rand.ChaCha8, round network.Round) *bidlog.Submissio
 	_, _ = random.Read(data[49:])
 	data[0] = 1
 	binary.BigEndian.PutUint64(data[1:], uint64(round))
+	if *usesAuctions {
+		data[0] = 2
+		binary.BigEndian.PutUint64(data[9:], uint64(round))
+	}
 	binary.BigEndian.PutUint16(data[17:], uint16(random.Uint64()%benchmarkTraderCount))
 	if id := bid.NewID(); !*usesRandomIDs {
 		copy(data[49:], id[:])
@@ -149,6 +156,11 @@ func (r *soleReplica) fillRound(b *testing.B) (round network.Round, byteCount in
 	require.NoError(b, err)
 	_, err = r.trees.ExpireNext(b.Context(), *retentionRounds, math.MaxUint64)
 	require.NoError(b, err)
+	if *usesAuctions {
+		round = setkey.Make(auction.Number(round), round)
+		_, err = r.trees.WaitBidSet(b.Context(), round)
+		require.NoError(b, err)
+	}
 	return round, sealedBytes.Load()
 }
 

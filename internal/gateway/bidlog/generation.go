@@ -77,10 +77,7 @@ func (m *Machine) applyStartGeneration(batch *pebble.Batch, body []byte) ([]byte
 	credentials, body := cutItems[credential.ID](body, headers[0].CredentialCount)
 	loss := Loss{
 		Generation: headers[0].Generation, Mark: headers[0].Mark, RevokedTraders: traders, RevokedCredentials: credentials,
-		Segments: collectLossItems(decodeItems[lossItem](body)),
-	}
-	for _, span := range ranges {
-		loss.UncertainRounds = loss.UncertainRounds.Union(roundset.New(span.First, span.Last))
+		UncertainRounds: roundset.CollectRanges(ranges), Segments: collectLossItems(decodeItems[lossItem](body)),
 	}
 	return nil, m.applyLoss(batch, loss, 0)
 }

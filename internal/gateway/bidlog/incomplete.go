@@ -41,12 +41,13 @@ func (n *incompleteRounds) load(state pebble.Reader) error {
 	return err
 }
 
-func readRoundSet(state pebble.Reader, prefix byte) (rounds roundset.Set, err error) {
-	err = statekv.ScanRange(state, []byte{prefix}, []byte{prefix + 1}, func(key, _ []byte) (bool, error) {
-		rounds = rounds.Union(roundset.New(statekv.DecodeRound(key[1:]), statekv.DecodeRound(key[9:])))
+func readRoundSet(state pebble.Reader, prefix byte) (roundset.Set, error) {
+	var ranges []roundset.Range
+	err := statekv.ScanRange(state, []byte{prefix}, []byte{prefix + 1}, func(key, _ []byte) (bool, error) {
+		ranges = append(ranges, roundset.Range{First: statekv.DecodeRound(key[1:]), Last: statekv.DecodeRound(key[9:])})
 		return true, nil
 	})
-	return rounds, err
+	return roundset.CollectRanges(ranges), err
 }
 
 func addRoundSet(batch *pebble.Batch, prefix byte, rounds roundset.Set) (err error) {

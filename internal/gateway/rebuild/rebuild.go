@@ -53,7 +53,7 @@ type Rebuilder struct {
 
 // FillStatus reports the marked rounds, and warns of those that only a recovery can discard.
 func (r *Rebuilder) FillStatus(status *tuvalov1.NodeStatus) {
-	status.IncompleteRounds = r.ReportRebuild().GetIncompleteRounds()
+	status.IncompleteRounds = r.listIncompleteRounds()
 	// Only a recovery asks the removed gateways, which may have these rounds.
 	if lost := r.History.GetLostRounds(); len(lost) > 0 && len(r.Group.ListRecoverySources()) == 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("no gateway has a whole copy of %s; restore their "+
@@ -180,8 +180,17 @@ func (r *Rebuilder) newRecoveryMark() (bidlog.RecoveryMark, error) {
 
 // ReportRebuild implements replicaadmin.Rebuilder.
 func (r *Rebuilder) ReportRebuild() *tuvalov1.RecoverGroupResponse {
-	marked := convert.Map(setkey.SelectRounds(r.Log.GetIncompleteRounds()), func(span roundset.Range) *tuvalov1.IncompleteRounds {
+	report, marked := &tuvalov1.RecoverGroupResponse{IncompleteRounds: r.listIncompleteRounds()}, r.Log.GetIncompleteRounds()
+	for _, listed := range r.Auctions.ListAuctions(0, auction.MaxAuctionCount, func(listed *auction.Auction) bool {
+		return len(setkey.SelectClosingRounds(listed, marked)) > 0
+	}) {
+		report.IncompleteAuctions = append(report.IncompleteAuctions, listed.Name)
+	}
+	return report
+}
+
+func (r *Rebuilder) listIncompleteRounds() []*tuvalov1.IncompleteRounds {
+	return convert.Map(setkey.SelectRounds(r.Log.GetIncompleteRounds()), func(span roundset.Range) *tuvalov1.IncompleteRounds {
 		return &tuvalov1.IncompleteRounds{FirstRound: uint64(span.First), LastRound: uint64(span.Last)}
 	})
-	return &tuvalov1.RecoverGroupResponse{IncompleteRounds: marked}
 }

@@ -18,7 +18,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
@@ -210,4 +212,39 @@ func TestGatewayWithAFullDiskIgnoresTheExpiryOfAnEarlierGeneration(t *testing.T)
 		require.NoError(t, tasks.Wait())
 		require.Zero(t, full.store.GetExpiredThrough())
 	})
+}
+
+func TestSetsOfAuctionsAreFetchedLikeRounds(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	trader := cluster.EnrollTrader("trader", 0)
+	var keys []network.Round
+	for number, closingRound := range map[auction.Number]network.Round{1: 5, 2: 5, 3: 70_000_000} {
+		cluster.Submit(cluster.SealMany(cluster.NewAuctionSealer(number, closingRound).Encapsulate(trader), 3)...)
+		keys = append(keys, setkey.Make(number, closingRound))
+	}
+	cluster.CloseRounds(9, 9)
+	source, _ := newConnectedService(cluster.Leader, nil)
+	for _, isPrepared := range []bool{true, false} {
+		service, group := newConnectedService(cluster.AddReplica(), source)
+		service.config.Genesis = cluster.Chain.Genesis
+		if isPrepared {
+			require.NoError(t, cluster.Leader.View(func(state pebble.Reader) error {
+				return service.PrepareSnapshot(t.Context(), state, group.ListReplicas())
+			}))
+			group.other = nil // A voter must hold them before the snapshot counts.
+		}
+		group.InstallSnapshot(cluster.Leader)
+		require.Equal(t, roundset.CollectRounds(keys), group.History.GetMissing().Bids)
+		require.Empty(t, group.History.GetIndex().GetUnindexedRounds(), "the bids of rounds must not wait for those of auctions")
+
+		var failed failureSet
+		service.runPass(t.Context(), group.History.GetMissing(), &failed)
+		require.NoError(t, failed.lastError)
+		require.True(t, group.History.IsComplete())
+		for _, key := range keys {
+			hashes, err := group.ReadBidHashes(key, 0)
+			require.NoError(t, err)
+			require.Len(t, hashes, 3)
+		}
+	}
 }

@@ -67,6 +67,16 @@ func CollectRounds(rounds []network.Round) (set Set) {
 	return set
 }
 
+// CollectRanges returns the union of ranges, which may be empty, overlap and be in any order.
+func CollectRanges(ranges []Range) (set Set) {
+	for _, span := range slices.SortedFunc(slices.Values(ranges), func(a, b Range) int { return cmp.Compare(a.First, b.First) }) {
+		if span.First = max(span.First, 1); span.Count() > 0 {
+			set = set.extend(span)
+		}
+	}
+	return set
+}
+
 // extend appends next, which must not start before the last range of s. It
 // modifies s and is only for sets under construction.
 func (s Set) extend(next Range) Set {

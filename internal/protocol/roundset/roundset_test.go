@@ -37,6 +37,7 @@ func TestSetOperationsAgreeWithMembership(t *testing.T) {
 			}
 		}
 		check("union", sets[0].Union(sets[1]), func(a, b, _ bool) bool { return a || b })
+		check("ranges", CollectRanges(slices.Concat(sets[1], Set{{First: 9, Last: 3}, {}}, sets[0])), func(a, b, _ bool) bool { return a || b })
 		check("difference", sets[0].Subtract(sets[1]), func(a, b, _ bool) bool { return a && !b })
 		check("intersection", sets[0].Intersect(sets[1]), func(a, b, _ bool) bool { return a && b })
 		check("cover", FindCovered(sets, minimum), func(a, b, c bool) bool {

@@ -106,6 +106,11 @@ func AddAuctions(keys roundset.Set) roundset.Set {
 	return keys.Union(added)
 }
 
+// SelectClosingRounds returns the closing rounds of current whose sets are among keys.
+func SelectClosingRounds(current *auction.Auction, keys roundset.Set) []network.Round {
+	return slices.DeleteFunc(slices.Clone(current.ClosingRounds), func(round network.Round) bool { return !keys.Contains(Make(current.Number, round)) })
+}
+
 // FindAuction returns the auction of marketID that has the set key in state, or nil.
 func FindAuction(state *auction.State, marketID network.Hash, key network.Round) *auction.Auction {
 	found := state.GetAuction(GetNumber(key))

@@ -47,12 +47,12 @@ func encodeRounds(set roundset.Set) (bounds []uint64) {
 }
 
 func decodeRounds(bounds []uint64) roundset.Set {
-	var ranges []roundset.Set
+	var ranges []roundset.Range
 	for pair := range slices.Chunk(bounds, 2) {
 		first, last := network.Round(pair[0]), network.Round(pair[len(pair)-1])
-		ranges = append(ranges, roundset.New(first, min(last, roundset.MaxRound)))
+		ranges = append(ranges, roundset.Range{First: first, Last: min(last, roundset.MaxRound)})
 	}
-	return uniteRounds(roundset.FindCovered(ranges, 1), nil)
+	return uniteRounds(roundset.CollectRanges(ranges), nil)
 }
 
 // marketReservations is what a registry node knows of one market.
