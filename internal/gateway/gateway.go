@@ -197,7 +197,7 @@ func (g *gateway) startOpening() {
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
 		Period: chain.Genesis.GetPeriod(), WorkerCount: meter.ReserveCores(), Logger: g.runtime.Log,
-		ReadCPUTime: meter.ReadProcessTime, WaitFinal: g.barrier.WaitClosed, Auctions: g.catalog, LockReleases: g.lockReleaser,
+		WaitFinal: g.barrier.WaitClosed, Auctions: g.catalog, LockReleases: g.lockReleaser,
 	})
 	g.runtime.Go("opening", g.opener.Run)
 	g.runtime.OnStatus(g.fillOpeningStatus)

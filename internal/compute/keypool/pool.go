@@ -77,7 +77,8 @@ type Pool struct {
 	// queue holds the jobs that have tasks left to start, the most urgent first.
 	queue        []*Job
 	runningCount int
-	throttle     throttle
+	// threadLimit bounds runningCount. It is threadCount unless the threads have a low priority.
+	threadLimit int
 }
 
 // Job is a numbered set of tasks.
@@ -92,13 +93,7 @@ type Job struct {
 
 // New returns a pool of threadCount threads. Its owner calls Run.
 func New(threadCount int) *Pool {
-	return NewThrottled(threadCount, nil)
-}
-
-// NewThrottled returns a pool with one thread per core that leaves cores to the rest of the process while that is
-// busy. readCPUTime returns the cumulative CPU time of the process.
-func NewThrottled(coreCount int, readCPUTime func() time.Duration) *Pool {
-	p := &Pool{threadCount: coreCount, throttle: throttle{coreCount: coreCount, readCPUTime: readCPUTime}}
+	p := &Pool{threadCount: threadCount, threadLimit: threadCount}
 	p.stagedKeys = semaphore.NewWeighted(maxStagedKeys)
 	p.jobQueued.L = &p.mutex
 	return p
@@ -122,12 +117,17 @@ func CountClientThreads() int {
 }
 
 // Run runs tasks until ctx ends. The contexts of all jobs must end with ctx.
-func (p *Pool) Run(ctx context.Context) { p.runThreads(ctx, func() { p.runTasks(ctx) }) }
+func (p *Pool) Run(ctx context.Context) {
+	p.runThreads(ctx, func() { p.runTasks(ctx, func(task func()) bool { task(); return false }) })
+}
 
 // RunAtLowPriority is Run for a process whose other work is more urgent. The threads
 // also yield to every other process on their cores. See journal/bugs/starved-pairings.md.
+//
+// A preempted thread delays its task, and every garbage collection of the process has to wait for it. So each task that
+// was starved takes a thread out of use, and each other one returns a thread. See journal/frequent-rounds.md.
 func (p *Pool) RunAtLowPriority(ctx context.Context, logger *slog.Logger) {
-	p.runThreads(ctx, func() { priority.RunLow(logger, func() { p.runTasks(ctx) }) })
+	p.runThreads(ctx, func() { priority.RunLow(logger, func() { p.runTasks(ctx, priority.DetectStarvation) }) })
 }
 
 func (p *Pool) runThreads(ctx context.Context, runThread func()) {
@@ -142,15 +142,11 @@ func (p *Pool) runThreads(ctx context.Context, runThread func()) {
 	threads.Wait()
 }
 
-func (p *Pool) runTasks(ctx context.Context) {
+func (p *Pool) runTasks(ctx context.Context, runTask func(task func()) (isStarved bool)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for ctx.Err() == nil {
-		if len(p.queue) == 0 && p.runningCount == 0 {
-			p.throttle.recordIdle()
-		}
-		threadLimit := p.throttle.getThreadLimit()
-		if len(p.queue) == 0 || p.runningCount >= threadLimit {
+		if len(p.queue) == 0 || p.runningCount >= p.threadLimit {
 			p.jobQueued.Wait()
 			continue
 		}
@@ -162,12 +158,17 @@ func (p *Pool) runTasks(ctx context.Context) {
 		if isCancelled {
 			continue
 		}
-		if p.runningCount++; len(p.queue) > 0 && p.runningCount < threadLimit {
-			p.jobQueued.Signal() // The limit may have ended since StartJob woke the other threads.
+		if p.runningCount++; len(p.queue) > 0 && p.runningCount < p.threadLimit {
+			p.jobQueued.Signal() // The limit may have risen since StartJob woke the other threads.
 		}
 		p.mutex.Unlock()
-		job.runTask(index)
+		isStarved := runTask(func() { job.runTask(index) })
 		p.mutex.Lock()
+		if isStarved {
+			p.threadLimit = max(p.threadLimit-1, 1)
+		} else {
+			p.threadLimit = min(p.threadLimit+1, p.threadCount)
+		}
 		p.runningCount--
 		if job.finishedCount++; job.finishedCount == job.taskCount {
 			close(job.done)
@@ -184,10 +185,9 @@ func (p *Pool) StartJob(ctx context.Context, priority Priority, taskCount int, r
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.throttle.recordBusy()
 	position, _ := slices.BinarySearchFunc(p.queue, job, func(a, b *Job) int { return a.priority.compare(b.priority) })
 	p.queue = slices.Insert(p.queue, position, job)
-	for range min(taskCount, p.threadCount) {
+	for range min(taskCount, p.threadLimit-p.runningCount) {
 		p.jobQueued.Signal()
 	}
 	return job

@@ -26,3 +26,16 @@ func SetTimerSlack(slack time.Duration) error {
 	}
 	return nil
 }
+
+// DetectStarvation runs work inside RunLow, and reports whether its thread has waited for longer than it has run.
+func DetectStarvation(work func()) bool {
+	startedAt, threadTime := time.Now(), readThreadTime()
+	work()
+	return time.Since(startedAt) > 2*(readThreadTime()-threadTime)
+}
+
+func readThreadTime() time.Duration {
+	var reading unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &reading) // It fails only for an invalid argument.
+	return time.Duration(reading.Nano())
+}

@@ -8,3 +8,9 @@ func lowerThreadPriority() error { return nil }
 
 // SetTimerSlack does nothing.
 func SetTimerSlack(time.Duration) error { return nil }
+
+// DetectStarvation runs work and returns false.
+func DetectStarvation(work func()) bool {
+	work()
+	return false
+}

@@ -64,8 +64,6 @@ type Config struct {
 	FetchEntry   func(context.Context, network.Round) (*network.ScheduleEntry, error)
 	WorkerCount  int
 	Logger       *slog.Logger
-	// ReadCPUTime, if set, returns the CPU time of the process, so that pairings leave cores to a heavy intake.
-	ReadCPUTime func() time.Duration
 	// WaitFinal, if set, returns once the bid set of a closed round may be served.
 	WaitFinal func(context.Context, network.Round) error
 }
@@ -95,7 +93,7 @@ type Service struct {
 // NewService returns a Service. Its owner calls Run.
 func NewService(config Config) *Service {
 	return &Service{
-		Config: config, pool: keypool.NewThrottled(config.WorkerCount, config.ReadCPUTime),
+		Config: config, pool: keypool.New(config.WorkerCount),
 		replayReads: semaphore.NewWeighted(replayReadCount),
 		roundAdded:  make(chan struct{}, 1), rounds: map[network.Round]*roundState{},
 	}
