@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,11 +28,14 @@ const (
 
 // Exchange makes the calls that need a credential of the exchange.
 type Exchange struct {
-	client  *Client
-	holder  Credential
-	openers []*endpoint
-	keyPool *keypool.Pool
-	workers workerRecords
+	client   *Client
+	holder   Credential
+	openers  []*endpoint
+	keyPool  *keypool.Pool
+	workers  workerRecords
+	releases releaseBatcher
+	// replayGateway was the first to complete the watch of the latest round that has asked all gateways.
+	replayGateway atomic.Pointer[endpoint]
 	// warnings maps a warning's subject to its *rate.Sometimes.
 	warnings       sync.Map
 	triggerQueries rate.Sometimes

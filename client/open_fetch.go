@@ -76,7 +76,7 @@ func (f *fetcher) growRound(bidCount, byteCount uint64) {
 
 // addParts requests reported bids, up to about allowedBytes of the round.
 func (f *fetcher) addParts(ctx context.Context, allowedBytes uint64) {
-	isEnding := f.opening.bidSet != nil || f.opening.roundKey.Get() != nil
+	isEnding := f.opening.bidSet != nil || f.opening.isDue()
 	if isEnding {
 		f.job.scheduler.SetSlack(0)
 	}

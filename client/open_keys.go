@@ -16,14 +16,14 @@ const (
 	// A part is 1/partsPerWorker of a worker's share of the keys that remain. The first parts are
 	// large, which saves packets, and the last ones small, so that all workers end together.
 	partsPerWorker = 3
-	// A part has at least one batch for each of 8 cores, and its upper limit bounds what a stall costs.
-	minPartKeys = 8 * bid.BatchSize
+	// The pairings of the smallest part cost about 20 times as much as its request. The upper limit bounds what a stall costs.
+	minPartKeys = 4 * bid.BatchSize
 	maxPartKeys = 1024
 	// maxDistantPartKeys is small because the requests of split parts interleave at the gateway, so that all would be answered late.
 	maxDistantPartKeys = 256
 	// maxKeyRequests of a round wait at one worker. Five gateways can so hold the largest round.
 	maxKeyRequests = 256
-	// stagingLead before the trigger time, the keys of a round that is still open are requested as if it had closed.
+	// stagingLead before the trigger time, the bids and keys of a round that is still open are requested as if it had closed.
 	stagingLead = 50 * time.Millisecond
 	// keyMinGain is about the jitter between a worker's answers.
 	keyMinGain = 2 * time.Millisecond
@@ -31,7 +31,7 @@ const (
 	minLocalKeys       = 4 * bid.BatchSize
 	localKeysPerThread = 2 * bid.BatchSize
 	// maxLocalKeys bounds the loss if the client's threads are busy with other rounds.
-	maxLocalKeys = 2 * minPartKeys
+	maxLocalKeys = 16 * bid.BatchSize
 )
 
 // deriver decrypts the key sources of an opening's table. A position is an index into their list.
@@ -39,15 +39,16 @@ const (
 // Workers compute the pairing value of each position. The key that follows from a value decrypts its bid at once,
 // but no payload leaves the opening until the verifier has checked all values and the wrong keys have been replaced.
 type deriver struct {
-	opening  *opening
-	job      job
-	workers  []keyWorker
-	verifier *keypool.Verifier
+	opening *opening
+	job     job
+	workers []keyWorker
+	// verifier is nil until the round is known to need workers, and local until it is known not to.
+	verifier   *keypool.Verifier
+	local      *keypool.LocalRound
+	localLimit int
 	// The verifier has the first addedCount positions, and the first requestedCount are in parts.
 	addedCount, requestedCount int
-	// isLocal is set for a round that is too small to repay the check. It has no parts.
-	isLocal            bool
-	hasStartedPairings bool
+	hasStartedPairings         bool
 	// answers wait here until the round has all its bids.
 	answers     []keyAnswer
 	decryptions []*keypool.Job
@@ -78,7 +79,7 @@ type keyAnswer struct {
 }
 
 func newDeriver(o *opening) *deriver {
-	d := &deriver{opening: o, workers: o.listKeyWorkers(), verifier: o.exchange.keyPool.NewVerifier(o.target)}
+	d := &deriver{opening: o, workers: o.listKeyWorkers(), localLimit: o.getLocalLimit()}
 	config := scheduler.Config{MaxRequestCount: maxKeyRequests, RotatingCount: len(o.gateways)}
 	for _, worker := range d.workers {
 		config.Profiles = append(config.Profiles, worker.profile)
@@ -88,7 +89,7 @@ func newDeriver(o *opening) *deriver {
 }
 
 func (d *deriver) hasAllAnswers() bool {
-	return d.isLocal || (d.hasStartedPairings && d.requestedCount == d.addedCount && d.job.scheduler.HasAllAnswers())
+	return d.local != nil || (d.hasStartedPairings && d.requestedCount == d.addedCount && d.job.scheduler.HasAllAnswers())
 }
 
 func (d *deriver) handleRoundKey() error {
@@ -106,13 +107,28 @@ func (o *opening) getPriority(sequence uint32) keypool.Priority {
 	return keypool.NewPriority(o.target.Round, isLive, maxPartKeys, o.triggerTime.Add(time.Duration(sequence))).WithSequence(sequence)
 }
 
+// getLocalLimit returns the number of key sources up to which the client works alone.
+// A replayed round shares the threads with others, so only its CPU time counts.
+func (o *opening) getLocalLimit() int {
+	if !o.isLive {
+		return minLocalKeys + localKeysPerThread
+	}
+	return min(minLocalKeys+localKeysPerThread*keypool.CountClientThreads(), maxLocalKeys)
+}
+
 // addFetchedBids starts all work on the table's new key sources that is possible by now.
 func (d *deriver) addFetchedBids(ctx context.Context, hasAllBids bool) {
-	if d.isLocal {
+	o, count := d.opening, len(d.opening.table.keySources)
+	if count <= d.localLimit {
+		if hasAllBids && d.local == nil {
+			d.local = o.exchange.keyPool.NewLocalRound(ctx, o.getPriority(0), o.target, o.table.encodeEncapsulations(o.table.keySources))
+		}
 		return
 	}
-	o, count := d.opening, len(d.opening.table.keySources)
-	isDue := hasAllBids || o.roundKey.Get() != nil || time.Until(o.triggerTime) <= stagingLead
+	if d.verifier == nil {
+		d.verifier = o.exchange.keyPool.NewVerifier(o.target)
+	}
+	isDue := hasAllBids || o.isDue()
 	if !isDue {
 		count -= count % keypool.VerifyBatchSize
 	}
@@ -120,12 +136,7 @@ func (d *deriver) addFetchedBids(ctx context.Context, hasAllBids bool) {
 		d.verifier.AddEncapsulations(ctx, o.getPriority(0), o.table.encodeEncapsulations(o.table.keySources[d.addedCount:count]))
 		d.addedCount = count
 	}
-	localLimit := min(minLocalKeys+localKeysPerThread*keypool.CountClientThreads(), maxLocalKeys)
-	if hasAllBids && d.requestedCount == 0 && count <= localLimit {
-		d.isLocal = true
-		return
-	}
-	if o.isLive && count > localLimit {
+	if o.isLive {
 		wakeup.Signal(o.exchange.client.keyConnections.requested)
 	}
 	d.updateGatewayWorkers()
@@ -155,6 +166,9 @@ func (d *deriver) addParts(ctx context.Context, isDue, hasAllBids bool) {
 			return
 		}
 		size = min(size, remainingCount)
+		if d.requestedCount == 0 {
+			d.verifier.AllocateCheck(ctx, o.getPriority(0))
+		}
 		part := newKeyPart(o.table, d.requestedCount, size)
 		d.requestedCount += size
 		d.job.addPart(ctx, size, func(partContext context.Context, worker int, sequence uint32) (func(), error) {
@@ -194,8 +208,8 @@ func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
 // finishKeySources gives every key source its final outcome. It runs once, on a goroutine of its own, after hasAllAnswers.
 func (d *deriver) finishKeySources(ctx context.Context, bids *decryptedBids) error {
 	o, keySources := d.opening, d.opening.table.keySources
-	if d.isLocal {
-		keys, err := d.verifier.DeriveFinalKeys(ctx, o.getPriority(0), 0, len(keySources), o.roundKey.WaitOpener)
+	if d.local != nil {
+		keys, err := d.local.DeriveKeys(ctx, o.getPriority(0), o.roundKey.Get().Opener)
 		bids.decryptKeySources(keySources, keys)
 		return err
 	}

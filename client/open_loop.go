@@ -75,6 +75,8 @@ type opening struct {
 	fetcher *fetcher
 	deriver *deriver
 	table   *bidTable
+	// unwatched lists the gateways that have not been asked about the round.
+	unwatched []*endpoint
 	// bidSet is the first that a gateway has signed, and evidence the first that has an anchor, if any.
 	bidSet   *proof.SignedBidSet
 	evidence *roundEvidence
@@ -110,6 +112,11 @@ func newOpening(e *Exchange, scope bidScope, entry *network.ScheduleEntry, round
 
 func (o *opening) isUrgent() bool { return o.isLive && time.Since(o.triggerTime) < urgentDuration }
 
+// isDue reports whether waiting for more bids, to make larger requests, could delay the round.
+func (o *opening) isDue() bool {
+	return o.roundKey.Get() != nil || time.Until(o.triggerTime) <= stagingLead
+}
+
 func (o *opening) estimateTimeUntilDue() time.Duration {
 	return o.exchange.client.triggers.estimateTimeUntilDue(o.exchange.client.genesis, o.keyRound)
 }
@@ -133,9 +140,8 @@ func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyR
 	defer cancel()
 	defer o.deriver.job.scheduler.LeaveSharedQueues()
 	o.lastError = timedError{lastError, time.Now()}
-	for _, gateway := range o.gateways {
-		o.tasks.Go(func() { o.watchGateway(ctx, gateway) })
-	}
+	o.unwatched = slices.Clone(o.gateways)
+	o.startWatches(ctx)
 	o.tasks.Go(func() { o.checkClock(ctx) })
 	if o.scope.auction == nil {
 		o.tasks.Go(func() { o.supplyOverdueRelease(ctx) })
@@ -189,6 +195,7 @@ func (o *opening) handleEvents(ctx context.Context, isDone func() bool) error {
 
 // advance starts whatever has become possible, and returns the time after which to call it again without an event.
 func (o *opening) advance(ctx context.Context) time.Duration {
+	o.startWatches(ctx)
 	allowed := o.throttle.allowance.Load()
 	o.fetcher.addParts(ctx, allowed.byteCount)
 	hasAllBids := o.bidSet != nil && o.bidSet.BidCount == uint64(len(o.table.bids))

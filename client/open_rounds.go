@@ -14,7 +14,7 @@ import (
 
 const (
 	// OpenRounds works on workingRoundCount rounds at once, which hides the round trips of a replay.
-	workingRoundCount = 16
+	workingRoundCount = 32
 	// Beyond maxWorkingBytes they would only queue at the workers.
 	maxWorkingBytes = 24 << 20
 	// While the oldest round is not released, it watches up to maxWatchedRoundCount

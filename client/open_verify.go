@@ -16,7 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// answerVerifier does the pairings for a round's key and for its release once, not once per gateway.
+// answerVerifier checks a round's key, its release and its anchor once, not once per gateway.
 type answerVerifier struct {
 	// keyMutex guards signatureCheck, which is nil until a round key has been verified ahead of its release.
 	keyMutex                 sync.Mutex
@@ -25,6 +25,8 @@ type answerVerifier struct {
 	releaseMutex sync.Mutex
 	release      *network.Release
 
+	anchorMutex sync.Mutex
+	anchor      *proof.Anchor
 	anchorQuery sync.Once
 }
 
@@ -96,13 +98,31 @@ func (o *opening) verifyRelease(release network.Release) error {
 		if err := auction.VerifyRelease(o.target.NetworkID, &release); err != nil {
 			return markInvalid(err)
 		}
-	} else if !o.isReleaseOfRoundKey(release) {
+	} else if !o.isReleaseOfRoundKey(release) && !o.passesInBatch(release) {
 		if err := o.exchange.client.verifyRelease(o.entry, o.target.Round, &release); err != nil {
 			return err
 		}
 	}
 	o.verifier.release = &release
 	return nil
+}
+
+// passesInBatch reports whether release is that of the round, and has been verified together with those of other rounds.
+func (o *opening) passesInBatch(release network.Release) bool {
+	return release.Round == o.target.Round && o.exchange.releases.tryVerify(o.exchange.client.GetChain(), o.entry, release)
+}
+
+// verifyAnchor returns an anchor of set. It verifies received only if no other gateway has sent a valid one.
+func (v *answerVerifier) verifyAnchor(chain *network.Chain, entry *network.ScheduleEntry, set proof.BidSet, received *proof.Anchor) (*proof.Anchor, error) {
+	v.anchorMutex.Lock()
+	defer v.anchorMutex.Unlock()
+	if v.anchor == nil || v.anchor.BidSet != set {
+		if err := received.VerifyBidSet(chain, entry, set); err != nil {
+			return nil, markInvalid(err)
+		}
+		v.anchor = received
+	}
+	return v.anchor, nil
 }
 
 // isReleaseOfRoundKey reports whether release is the key that receiveRoundKey has verified, with its valid signature.

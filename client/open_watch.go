@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -28,6 +29,27 @@ func (o *opening) addEvidence(evidence *roundEvidence) {
 	if o.evidence == nil || !o.evidence.IsFinal() || o.evidence.Anchor == nil && evidence.Anchor != nil {
 		o.evidence = evidence
 	}
+}
+
+// startWatches watches every gateway that the round needs by now.
+func (o *opening) startWatches(ctx context.Context) {
+	only, isFirstCall := o.exchange.replayGateway.Load(), len(o.unwatched) == len(o.gateways)
+	needsAll := o.needsAllGateways() || (isFirstCall && !slices.Contains(o.gateways, only))
+	o.unwatched = slices.DeleteFunc(o.unwatched, func(gateway *endpoint) bool {
+		isNeeded := needsAll || (isFirstCall && gateway == only)
+		if isNeeded {
+			o.tasks.Go(func() { o.watchGateway(ctx, gateway) })
+		}
+		return isNeeded
+	})
+}
+
+// needsAllGateways is false for a small round of a replay that is ahead of its turn. Its watches would cost
+// more than its bids, and if one gateway shows its anchor, no other can add anything.
+func (o *opening) needsAllGateways() bool {
+	isUnanchored := o.evidence != nil && o.evidence.Anchor == nil
+	isOverdue := o.throttle.isOldest() && o.release == nil
+	return o.isLive || isUnanchored || isOverdue || o.lastError.err != nil || o.fetcher.bidCount > uint64(o.deriver.localLimit)
 }
 
 // watchGateway passes what gateway reports of the round to the opening, until it has the summary.
@@ -158,11 +180,13 @@ func (o *opening) receiveEvidence(ctx context.Context, gateway *endpoint, rootMe
 			return err
 		}
 	}
+	var err error
 	if evidence.Anchor != nil {
-		if err := evidence.Anchor.VerifyBidSet(client.getBidChain(), o.entry, set.BidSet); err != nil {
-			return markInvalid(err)
-		}
-	} else if err := client.verifyDenials(o.entry, set.Round, evidence.Denials); err != nil {
+		evidence.Anchor, err = o.verifier.verifyAnchor(client.getBidChain(), o.entry, set.BidSet, evidence.Anchor)
+	} else {
+		err = client.verifyDenials(o.entry, set.Round, evidence.Denials)
+	}
+	if err != nil {
 		return err
 	}
 	o.sendEvent(ctx, func() error { o.addEvidence(evidence); return nil })
@@ -189,6 +213,12 @@ func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message
 		o.addRegistryDecision(ctx, set.BidSet)
 	}
 	// The watch that set the round key may have been cancelled before it reported that.
-	o.sendEvent(ctx, func() error { o.release = &release; return o.deriver.handleRoundKey() })
+	o.sendEvent(ctx, func() error {
+		if o.release == nil && len(o.unwatched) == 0 {
+			o.exchange.replayGateway.Store(gateway)
+		}
+		o.release = &release
+		return o.deriver.handleRoundKey()
+	})
 	return nil
 }

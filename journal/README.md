@@ -61,7 +61,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [gateway-refusals](gateway-refusals.md) | Refusals that are true at any gateway | |
 | [intake-speed](intake-speed.md) | Batching probes, signature checks and receipts | |
 | [overload](overload.md) | Shedding load, and limits on bytes | |
-| [intake-beside-pairings](intake-beside-pairings.md) | The acknowledgement tail at 90,000 bids/s, and after a start | |
+| [intake-beside-pairings](intake-beside-pairings.md) | The acknowledgement tail at 90,000 bids/s, and after a start | In part: the number of threads, by [frequent-rounds](frequent-rounds.md) |
 | [trader-changes](trader-changes.md) | Enrolments that arrive late | |
 | [gateway-latency](gateway-latency.md) | Thread priorities and message counts at a gateway | In part: the SDK's stripes, by [opening-scheduler](opening-scheduler.md) |
 
@@ -89,6 +89,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [live-round-isolation](live-round-isolation.md) | Keeping replays and waiting calls from delaying a live round | In part: memory per bid, by [large-rounds](large-rounds.md) |
 | [wrongly-sealed-bids](wrongly-sealed-bids.md) | Invalid bids, and bids that decrypt under two keys | In part: trusted keys, by [verified-opening](verified-opening.md) |
 | [verified-opening](verified-opening.md) | The client with workers that it verifies, and what limits it on one machine | |
+| [frequent-rounds](frequent-rounds.md) | Opening ten rounds a second: the trace, a gateway's pairing threads, and a backlog of small rounds | |
 
 ## Storage
 

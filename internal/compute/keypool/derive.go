@@ -33,10 +33,9 @@ func AppendEncapsulation(data []byte, trader network.Identity, point network.G1)
 }
 
 // GetTaskSize returns how many of a request's keyCount keys one task computes, so that all threads get some.
-func (p *Pool) GetTaskSize(keyCount int) int { return p.divideAmongThreads(keyCount, maxTaskSize) }
-
-func (p *Pool) divideAmongThreads(keyCount, maxSize int) int {
-	return min(max(keyCount/p.threadCount/bid.BatchSize, 1)*bid.BatchSize, maxSize)
+// With two tasks for each, the others make up for a thread that starts late.
+func (p *Pool) GetTaskSize(keyCount int) int {
+	return min(max(keyCount/(2*p.threadCount)/bid.BatchSize, 1)*bid.BatchSize, maxTaskSize)
 }
 
 // ReserveStaging lets a request for keyCount keys decode and allocate ahead of the round key. Beyond
@@ -51,9 +50,13 @@ func (p *Pool) ReserveStaging(ctx context.Context, keyCount int, waitOpener Open
 
 // RunRanges calls process for consecutive ranges of at most rangeSize indexes below count, as one job.
 func (p *Pool) RunRanges(ctx context.Context, priority Priority, count, rangeSize int, process func(first, end int)) error {
+	return p.startRanges(ctx, priority, count, rangeSize, process).Wait()
+}
+
+func (p *Pool) startRanges(ctx context.Context, priority Priority, count, rangeSize int, process func(first, end int)) *Job {
 	return p.StartJob(ctx, priority, (count+rangeSize-1)/rangeSize, func(index int) {
 		process(index*rangeSize, min((index+1)*rangeSize, count))
-	}).Wait()
+	})
 }
 
 // DeriveKeys returns the concatenated keys of concatenated encapsulations. It decodes

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/batchcheck"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // block is a run of consecutive positions that one task decodes.
@@ -119,6 +118,5 @@ func (b *batch) listPoints() []bls12381.G1Affine {
 
 // deriveKey returns the key that follows from b.values[index].
 func (b *batch) deriveKey(target *bid.Target, index int) bid.Key {
-	encapsulation := b.encapsulations[index*EncapsulationSize:]
-	return target.DeriveKey(&b.values[index], network.Identity(encapsulation), network.G1(encapsulation[traderSize:]))
+	return deriveKey(target, &b.values[index], b.encapsulations[index*EncapsulationSize:])
 }

@@ -69,6 +69,11 @@ func (v *Verifier) AddEncapsulations(ctx context.Context, priority Priority, enc
 	v.pool.StartJob(ctx, priority.forDecoding(), len(added), func(index int) { added[index].getTerms() })
 }
 
+// AllocateCheck queues an allocation that would otherwise delay the first call of DeriveKeys.
+func (v *Verifier) AllocateCheck(ctx context.Context, priority Priority) {
+	v.pool.StartJob(ctx, priority.forDecoding(), 1, func(int) { v.check.Allocate() })
+}
+
 // StartPairings queues the pairings of the check, or has them queued once all positions are decoded.
 func (v *Verifier) StartPairings(ctx context.Context, priority Priority, opener *bid.Opener) {
 	v.key = opener.GetPairing()
@@ -96,30 +101,6 @@ func (v *Verifier) ComputeValues(ctx context.Context, priority Priority, first, 
 		defer b.release()
 		return b.listPoints()
 	})
-}
-
-// DeriveFinalKeys returns keys that need no Verify, for a round that is too small to repay the check, or that has no other worker.
-func (v *Verifier) DeriveFinalKeys(ctx context.Context, priority Priority, first, count int, waitOpener OpenerWaiter) ([]bid.Key, error) {
-	if err := v.positions.checkRange(first, count); err != nil {
-		return nil, err
-	}
-	keys := make([]bid.Key, count)
-	opener, err := waitOpener(ctx)
-	if err != nil {
-		return nil, err
-	}
-	err = v.pool.RunRanges(ctx, priority, count, v.pool.divideAmongThreads(count, bid.FinalBatchSize), func(from, to int) {
-		b := v.positions.readBatch(first+from, first+to)
-		defer b.release()
-		opener.GetPairing().PairConfirmed(b.listPoints(), b.values)
-		for i := range b.values {
-			keys[from+i] = b.deriveKey(&v.target, i)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return keys, nil
 }
 
 // DeriveKeys returns provisional keys for the concatenated values that worker has sent for the positions from first on. Nothing

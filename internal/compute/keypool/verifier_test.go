@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -97,6 +98,12 @@ func (f *roundFixture) requireDecryption(keys []bid.Key) {
 	}
 }
 
+func (f *roundFixture) deriveLocalKeys() []bid.Key {
+	keys, err := f.pool.NewLocalRound(f.Context(), livePriority, f.target, f.encapsulations).DeriveKeys(f.Context(), livePriority, f.opener)
+	require.NoError(f, err)
+	return keys
+}
+
 // With one thread, a task of DeriveKeys overtakes the decoding that it needs.
 func TestHonestValuesGiveTheBidKeys(t *testing.T) {
 	for threadCount, bidCount := range map[int]int{1: 100, 2: 0, 3: 1, 4: 150} {
@@ -109,9 +116,7 @@ func TestHonestValuesGiveTheBidKeys(t *testing.T) {
 		values, err := v.ComputeValues(t.Context(), livePriority, first, bidCount-first, f.waitOpener)
 		require.NoError(t, err)
 		require.Equal(t, f.values[first*ValueSize:], values)
-		finalKeys, err := v.DeriveFinalKeys(t.Context(), livePriority, first, bidCount-first, f.waitOpener)
-		require.NoError(t, err)
-		require.Equal(t, keys[first:], finalKeys)
+		require.True(t, slices.Equal(keys, f.deriveLocalKeys()))
 	}
 }
 
@@ -155,8 +160,7 @@ func TestAPointWithACofactorComponentGetsNoPredictableKey(t *testing.T) {
 	for range 2 {
 		keys, blamedWorkers := f.deriveVerifiedKeys()
 		require.Empty(t, blamedWorkers)
-		finalKeys, err := f.newVerifier().DeriveFinalKeys(t.Context(), livePriority, 0, len(keys), f.waitOpener)
-		require.NoError(t, err)
+		finalKeys := f.deriveLocalKeys()
 		require.Equal(t, keys[1:], finalKeys[1:])
 		seen[keys[0]], seen[finalKeys[0]] = true, true
 	}

@@ -101,6 +101,10 @@ func (w *worker) recordAnswer(now, startedAt time.Time, r request) {
 	switch delay := now.Sub(readyAt) - w.getWorkTime(r.size); {
 	case readyAt.Add(w.delay).Before(w.lastAnswerAt):
 		w.profile.addSpeedSample(r.size, now.Sub(w.lastAnswerAt))
+	case delay < 0 && now.After(readyAt):
+		// A worker that gets one part at a time could otherwise never show that it is faster than presumed.
+		w.profile.addSpeedSample(r.size, now.Sub(readyAt))
+		w.profile.addDelaySample(0)
 	case (!readyAt.Before(w.lastAnswerAt) && r.queueTime == 0) || delay < w.delay:
 		// An answer that may have queued only lowers the delay. A longer delay makes
 		// parts move earlier, so that they queue for longer, and it would grow without end.

@@ -20,22 +20,28 @@ func DecodeConfirmed(encoded [][48]byte) []bls12381.G1Affine {
 func (f *Fixed) PairConfirmed(points []bls12381.G1Affine, results []bls12381.GT) {
 	f.Pair(points, results)
 	count := countKernelPairings(len(points))
-	f.correctResults(points[:count], results[:count])
+	if count > 0 {
+		f.CorrectResults(points[:count], results[:count], f.PairSum(points[:count]))
+	}
 }
 
-// correctResults replaces results by gnark-crypto's unless their product is the pairing of the points' sum.
-func (f *Fixed) correctResults(points []bls12381.G1Affine, results []bls12381.GT) {
-	if len(points) == 0 {
-		return
-	}
+// PairSum returns gnark-crypto's pairing of the sum of points.
+func (f *Fixed) PairSum(points []bls12381.G1Affine) bls12381.GT {
 	var sum bls12381.G1Jac
-	sum.FromAffine(&points[0])
-	product := results[0]
-	for i := 1; i < len(points); i++ {
+	sum.FromAffine(&bls12381.G1Affine{})
+	for i := range points {
 		sum.AddMixed(&points[i])
-		product.Mul(&product, &results[i])
 	}
-	if f.PairReference(new(bls12381.G1Affine).FromJacobian(&sum)) == product {
+	return f.PairReference(new(bls12381.G1Affine).FromJacobian(&sum))
+}
+
+// CorrectResults replaces results by gnark-crypto's unless their product is sumPairing, which is PairSum of points.
+func (f *Fixed) CorrectResults(points []bls12381.G1Affine, results []bls12381.GT, sumPairing bls12381.GT) {
+	product := new(bls12381.GT).SetOne()
+	for i := range results {
+		product.Mul(product, &results[i])
+	}
+	if *product == sumPairing {
 		return
 	}
 	for i := range points {

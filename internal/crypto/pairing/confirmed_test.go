@@ -16,7 +16,7 @@ func TestAWrongPairingIsCorrected(t *testing.T) {
 	fixed.Pair(points, expected)
 	results := slices.Clone(expected)
 	results[1].Square(&results[1])
-	fixed.correctResults(points, results)
+	fixed.CorrectResults(points, results, fixed.PairSum(points))
 	require.Equal(t, expected, results)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releaserelay"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // maxRequestSealedBids bounds a response of GetSealedBids to 17 MB.
@@ -36,6 +37,9 @@ func (s *openingService) WatchOpening(ctx context.Context, request *connect.Requ
 ) error {
 	var sent opening.Status
 	sendStatus := func(set bidSetName, status opening.Status) (err error) {
+		if status.GetSummary() == nil && s.isReplayed(request.Msg) {
+			status.RoundKey = sent.RoundKey // The summary follows at once, and a key ahead of it would cost the client a second check.
+		}
 		response := &tuvalov1.WatchOpeningResponse{
 			BidCount: status.BidCount, ByteCount: status.ByteCount, ServesPairingValues: true, AuctionIdentity: set.getIdentity(),
 		}
@@ -66,6 +70,12 @@ func (s *openingService) WatchOpening(ctx context.Context, request *connect.Requ
 	return s.rounds.serveSet(ctx, request.Msg, func(set bidSetName) error {
 		return s.opener.WatchRound(ctx, set.key, func(status opening.Status) error { return sendStatus(set, status) })
 	})
+}
+
+// isReplayed reports whether request is for a round that is released and no longer live.
+func (s *openingService) isReplayed(request *tuvalov1.WatchOpeningRequest) bool {
+	round := network.Round(request.GetRound())
+	return request.GetAuction() == "" && !s.opener.IsLive(round) && round <= s.releaser.GetReleasedThrough()
 }
 
 func (s *openingService) GetSealedBids(ctx context.Context, request *connect.Request[tuvalov1.GetSealedBidsRequest],

@@ -72,6 +72,9 @@ func (c *Check) AddPoints(points []bls12381.G1Affine) []Term {
 	return terms
 }
 
+// Allocate allocates about 1 MB, which AddValues otherwise does.
+func (c *Check) Allocate() { c.products.allocate() }
+
 // AddValues decompresses the claimed pairing of each of terms into values, and adds it to the tests. It takes each term once.
 func (c *Check) AddValues(terms []Term, encoded []byte, values []bls12381.GT) {
 	pairing.DecompressValues(values, encoded)

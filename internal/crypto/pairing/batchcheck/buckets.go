@@ -23,6 +23,7 @@ const (
 
 // products computes each test's product of weighted values.
 type products interface {
+	allocate()
 	addValues(terms []Term, values []bls12381.GT)
 	// computeProduct overwrites the buckets of test.
 	computeProduct(test int) bls12381.GT
@@ -93,6 +94,14 @@ func (p *bucketProducts[V]) getBuckets(test int) []V {
 		p.buckets[test] = slices.Repeat(one, bucketCount)
 	}
 	return p.buckets[test]
+}
+
+func (p *bucketProducts[V]) allocate() {
+	for test := range TestCount {
+		p.mutexes[test].Lock()
+		p.getBuckets(test)
+		p.mutexes[test].Unlock()
+	}
 }
 
 func (p *bucketProducts[V]) addValues(terms []Term, values []bls12381.GT) {

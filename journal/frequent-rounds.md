@@ -1,0 +1,69 @@
+# Opening ten rounds a second
+
+The goals: the last plaintext 50 ms after the trigger at the 99th percentile, and a backlog of 6,000 small rounds within 10 s.
+
+## Method
+
+All figures are from one otherwise idle machine with 32 virtual cores and the AVX2 kernel, at about 320 µs a pairing. Times are ms after the trigger. There were two layouts:
+
+- **Shared:** 64 keypers, and every process may use every core, as in a devnet.
+- **Split:** each gateway and the client has four cores of its own, the load generator four, and seven keypers share four with the registry.
+  500 bids a round then load the workers about as much as the target's 2,000 load 48 cores with AVX-512. There is no network delay.
+
+Policies that were compared took turns within one run, every 1 or 2 s, so a slow host affects all alike.
+
+## The first trace
+
+Split, 5,000 bids/s, 204 rounds:
+
+| Stage | Median | p90 | Floor |
+|---|---|---|---|
+| The round closes | −46.7 | −44 | −50 |
+| Its bid set is final, and at the client | −28.0 | −12 | |
+| Bids fetched and compared | −23.1 | −7 | Before the trigger |
+| A keyper has the trigger | 2.0 | 3 | |
+| A gateway has verified the key | 4.5 | 7 | About 3.5 |
+| The client has verified it | 7.4 | 11 | |
+| The last value | 31.7 | 38 | 12.3: 490 pairings on 24 cores, from 5.7 on |
+| Delivered | 34.6 | 41 | About 14 |
+
+So the gap was in the pairings, which took four times as long as their cores need.
+
+## A gateway's threads
+
+The pool limited its threads by the CPU time that the gateway had used since the last round, [to protect the intake](intake-beside-pairings.md).
+At ten rounds a second the fixed cost alone reaches that rule's range, so the gateways paired on a part of their cores.
+
+The same pool was suspected of the longer tails of receipts [on one machine](verified-opening.md#one-machine). The trace confirmed that, with another cause than competition for cores:
+a garbage collection stops every thread, and has to wait for the starved ones. Gateways paused for 9, 25, 27 and 114 ms during large rounds, against at most 4 in the split layout.
+The gateways' releases were never late: 18 to 21 ms under every policy.
+
+The new rule measures starvation itself. A task whose thread has waited for too long takes one thread out of use, and any other task returns one.
+Delivery as median / p90, and receipts as p90 / p99 of the bids sent during the opening:
+
+| Threads | Split, 500 bids, 50 rounds | Split, 8,000 bids, 5 rounds | Its receipts | Shared, 8,000 bids, 5 rounds | Its receipts |
+|---|---|---|---|---|---|
+| Low priority, limited by CPU time | 45 / 59 | 285 / 328 | 46 / 58 | 273 / 314 | 108 / 155 |
+| Low priority, all | 33 / 40 | 198 / 212 | 52 / 64 | 269 / 282 | 103 / 167 |
+| Normal priority, all | 32 / 37 | 196 / 207 | 51 / 66 | 238 / 259 | 160 / 216 |
+| **Low priority, limited by starvation** | 36 / 40 | 188 / 220 | 55 / 67 | 251 / 275 | 81 / 113 |
+| Normal priority, limited by starvation | 35 / 44 | 207 / 220 | 50 / 62 | 260 / 289 | 106 / 182 |
+
+The chosen row has the best receipts on shared cores, and loses little on its own. These runs counted a wait of half the task's CPU time as starvation; the code allows all of it.
+The cost: with cores of its own, a gateway's receipts during a large round take 9 ms longer. The case that the old rule was made for, 90,000 bids/s with openers, was not measured again.
+
+Parts of 32 values instead of 64 took 2.5 ms off the third row's median.
+
+## A backlog of small rounds
+
+`round stream` replayed 600 rounds of 30 bids, with AVX-512 on a busy machine. The client's CPU time was the limit, at 16.5 ms a round, of which the pairings are 3.
+
+| Cost | Share before | Change |
+|---|---|---|
+| A reference pairing to confirm each task of 8 | 20% | One for the round, beside the tasks |
+| The key and the signature, each with its own hash and pairing check | 21% | A gateway sends an old round's key only with its release, and concurrent rounds share one check |
+| The anchor's signatures, from each of five gateways | 9% | Verified once |
+| The other gateways' watches and signatures | 10%, estimated | One gateway is asked, unless the round is large, unanchored or late |
+| Sums for a check that a small round never uses | 4% | Not computed |
+
+Together they left 9.0 ms. The shares are from one profile, and the changes were not timed singly.
