@@ -13,17 +13,25 @@ import (
 // Clients verify its last releases in that time.
 const backlogYieldTime = 600 * time.Millisecond
 
+// maxKeyYieldTime after a backlog's start, its rounds open beside its release. Each has to open within 3 s of its own release.
+const maxKeyYieldTime = 2 * time.Second
+
 // backlogGate holds up other work while a large backlog is advancing.
 type backlogGate struct {
 	// busyUntil is in the future while a backlog is advancing.
 	busyUntil atomic.Pointer[time.Time]
-	// backlogStart is the first round that was not released when that backlog began to advance.
-	backlogStart atomic.Uint64
+	start     atomic.Pointer[backlogStart]
+}
+
+// backlogStart is the time at which the latest backlog began to advance, and the first round that was not released then.
+type backlogStart struct {
+	time  time.Time
+	round network.Round
 }
 
 func (g *backlogGate) recordBacklogProgress(now time.Time, releasedThrough network.Round) {
 	if until := g.busyUntil.Load(); until == nil || now.After(*until) {
-		g.backlogStart.Store(uint64(releasedThrough) + 1)
+		g.start.Store(&backlogStart{now, releasedThrough + 1})
 	}
 	g.busyUntil.Store(new(now.Add(backlogYieldTime)))
 }
@@ -33,5 +41,14 @@ func (g *backlogGate) recordBacklogProgress(now time.Time, releasedThrough netwo
 func (g *backlogGate) YieldToBacklog(ctx context.Context) {
 	for until := g.busyUntil.Load(); until != nil && time.Until(*until) > 0 && wakeup.Sleep(ctx, time.Until(*until)); {
 		until = g.busyUntil.Load()
+	}
+}
+
+// yieldKeyToBacklog is YieldToBacklog for the pairings of round, if it is part of that backlog.
+func (g *backlogGate) yieldKeyToBacklog(ctx context.Context, round network.Round) {
+	if start := g.start.Load(); start != nil && round >= start.round {
+		ctx, cancel := context.WithDeadline(ctx, start.time.Add(maxKeyYieldTime))
+		defer cancel()
+		g.YieldToBacklog(ctx)
 	}
 }

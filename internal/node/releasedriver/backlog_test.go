@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -25,6 +26,25 @@ func TestOnlyTheKeysOfABacklogYieldToIt(t *testing.T) {
 			_, err := releaser.WaitKey(t.Context(), network.Round(9+index))
 			require.NoError(t, err)
 			require.Equal(t, expected, time.Since(start))
+		}
+	})
+}
+
+func TestKeysOfALongBacklogStopYieldingWithinTheOpeningDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		releaser, start := &Releaser{}, time.Now()
+		releaser.earlyKeys.Store(network.Round(1), network.G2{})
+		releaser.view.Store(&view{})
+		releaser.recordBacklogProgress(start, 0)
+		go func() {
+			for time.Since(start) < time.Minute && wakeup.Sleep(t.Context(), backlogYieldTime/2) {
+				releaser.recordBacklogProgress(time.Now(), 1)
+			}
+		}()
+		for range 2 {
+			_, err := releaser.WaitKey(t.Context(), 1)
+			require.NoError(t, err)
+			require.Equal(t, 2*time.Second, time.Since(start))
 		}
 	})
 }
