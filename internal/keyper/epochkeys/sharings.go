@@ -86,7 +86,6 @@ func (m *Manager) checkAuctionHandover(successor *network.Roster) (lastLock auct
 		committee.Version < successor.Version && !auction.HasSameKeypers(committee, successor) && !auction.HasSameKeypers(committee, latest) {
 		return 0, fmt.Errorf("the long-term keys are not handed over to roster version %d", successor.Version)
 	}
-	_, isMember := committee.FindMember(network.RoleKeyper, m.config.Self)
 	for _, sharing := range sharings.Needed {
 		if !auction.HasSameKeypers(sharing.Roster, committee) {
 			lastLock = max(lastLock, sharing.LastLock)
@@ -96,6 +95,7 @@ func (m *Manager) checkAuctionHandover(successor *network.Roster) (lastLock auct
 		return 0, fmt.Errorf("the keyper lacks the releases of locks %d to %d", released+1, lastLock)
 	}
 	for _, sharing := range m.readSharings(released).Needed {
+		_, isMember := sharing.Roster.FindMember(network.RoleKeyper, m.config.Self)
 		if _, found := m.GetSecretShare(sharing.Record.Epoch); !found && isMember {
 			return 0, fmt.Errorf("the keyper has no secret share of sharing %d", sharing.Record.Epoch)
 		}
