@@ -98,9 +98,9 @@ func (n *fixture) waitForAdminText(path, text string, nodes ...*devnet.Node) {
 
 func (n *fixture) waitForActivation(role network.Role) {
 	n.t.Helper()
-	wait.Until(n.t, wait.NewCheck(fmt.Sprintf("active_format %d at every %s", getCurrentFormat(role), role), func() bool {
+	wait.Until(n.t, wait.NewCheck(fmt.Sprintf("active_format %d at every %s", replication.CurrentFormat, role), func() bool {
 		return !slices.ContainsFunc(n.client.GetStatus(n.ctx), func(report client.NodeReport) bool {
-			return report.Role == role && report.Status.GetActiveFormat() != uint32(getCurrentFormat(role))
+			return report.Role == role && report.Status.GetActiveFormat() != replication.CurrentFormat
 		})
 	}))
 }
@@ -171,23 +171,7 @@ func (n *fixture) requireDowngradeRefusal(node *devnet.Node) {
 	defer cancel()
 	output, err := exec.CommandContext(ctx, filepath.Join(*previousDirectory, "tuvalo"), node.Command[1:]...).CombinedOutput()
 	require.EqualError(n.t, err, "exit status 1", "the previous version on the data of %s:\n%s", node.Name, output)
-	require.Regexp(n.t, fmt.Sprint("format version ", getCurrentFormat(node.Role)), string(output))
+	require.Regexp(n.t, fmt.Sprint("format version ", replication.CurrentFormat), string(output))
 	n.t.Logf("%s: %s", node.Name, output)
 	n.startNodes(node)
-}
-
-// getCurrentFormat returns the group format that this version activates for role.
-func getCurrentFormat(role network.Role) int {
-	if role == network.RoleRegistry {
-		return 3
-	}
-	return replication.CurrentFormat
-}
-
-// getPreviousFormat returns the group format that the previous version activates for role.
-func getPreviousFormat(role network.Role) int {
-	if role == network.RoleRegistry {
-		return 3
-	}
-	return 4
 }

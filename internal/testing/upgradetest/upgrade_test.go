@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -87,7 +88,7 @@ func TestRollingUpgrade(t *testing.T) {
 	openAndSubmitBids()
 	n.upgradeNodes(laggingGateway)
 	n.waitForActivation(network.RoleGateway)
-	n.logStep("the gateways activated format %d", getCurrentFormat(network.RoleGateway))
+	n.logStep("the gateways activated format %d", replication.CurrentFormat)
 	applyPowerLoss()
 	for batch := range slices.Chunk(presentKeypers, batchSize) {
 		openAndSubmitBids()
@@ -115,11 +116,7 @@ func TestRollingUpgrade(t *testing.T) {
 	_, err = n.client.GetRelease(n.ctx, progress.LastScheduledRound+1)
 	require.NoError(t, err)
 	for _, node := range []*devnet.Node{registries[0], voters[0], laggingGateway} {
-		if getPreviousFormat(node.Role) < getCurrentFormat(node.Role) {
-			n.requireDowngradeRefusal(node)
-		} else {
-			n.downgradeNode(node)
-		}
+		n.requireDowngradeRefusal(node)
 	}
 	// A keyper's files have one format in both versions. Only a threshold runs, so the next bid needs this keyper's shares.
 	n.downgradeNode(keypers[0])
