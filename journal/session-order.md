@@ -35,7 +35,15 @@ With each gateway paused in turn for 2.5 s at 1,000 bids/s, the unordered stream
 
 The log refused about 12,000 of the 60,000 ordered bids of the table once, as `PREDECESSOR_MISSING`. Without delays it was 7 of 5,400 at 300 bids/s, and 2.6% at 10,000.
 One swap of two proposals refuses every later one in flight, and each is repeated by the client. The leader handles each forwarded proposal on its own goroutine,
-so 1 ms probably does not separate them on saturated cores; that is not confirmed. Forwarding each gateway's proposals in order would remove the guess and the delay.
+and 1 ms did not separate them on saturated cores.
+
+The delay is gone now. A gateway numbers its ordered proposals, and the leader queues each after its predecessor, for which it waits at most 75 ms.
+Handling all calls of a connection in order was the alternative, but the sender's goroutines swap too. One `bid stream` at 6,000 bids/s for 6 s, with four keypers on four busy cores, in turns:
+
+| | Repeated, of 36,000 | p50 | p99 |
+|---|---|---|---|
+| A delay of 1 ms | 1,926, 1,820 | 57, 55 | 142, 153 |
+| **Numbered proposals** | 0, 0 | 60, 39 | 157, 136 |
 
 ## The successors of a refused bid
 

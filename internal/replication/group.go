@@ -143,6 +143,7 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 	for _, kind := range []transport.Kind{transport.KindPropose, transport.KindProposeRelayed, transport.KindReadIndex} {
 		config.Mesh.HandleCall(kind, g.router.newRequestHandler(kind))
 	}
+	config.Mesh.HandleCall(transport.KindProposeOrdered, g.router.serveOrderedProposal)
 	config.Mesh.HandleCall(transport.KindSnapshotChunk, g.handleSnapshotChunk)
 	g.registerRepairHandlers()
 	return g, nil

@@ -23,7 +23,7 @@ var (
 
 // Propose replicates command from any node and returns the result of its Apply
 // on the leader, after a majority has synced it. The local state may still lag.
-// Concurrent proposals share fsyncs and have no defined order. The caller must
+// Concurrent proposals share fsyncs and have no defined order, except by WithOrder. The caller must
 // not modify command afterwards.
 func (g *Group) Propose(ctx context.Context, command []byte) (result []byte, err error) {
 	if len(command) == 0 || len(command) > MaxCommandSize {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,9 @@ type router struct {
 	// recentProposalBytes counts what this node has proposed since the last tick.
 	recentProposalBytes atomic.Uint64
 	// slowCommitAt is when a proposal of this node last took longer than slowCommitLatency.
-	slowCommitAt atomic.Pointer[time.Time]
+	slowCommitAt  atomic.Pointer[time.Time]
+	sentOrder     orderSender
+	receivedOrder orderReceiver
 }
 
 // callLeader repeats a request for as long as it is known to have had no effect.
@@ -53,6 +56,10 @@ func (r *router) callLeader(ctx context.Context, kind transport.Kind, command []
 	deadline, hasRelayed := time.Now().Add(core.NoLeaderTimeout), false
 	check, hasCheck := ctx.Value(proposalCheckKey{}).(func(context.Context) error)
 	authorization, _ := ctx.Value(authorizationKey{}).([]byte)
+	onOrdered, _ := ctx.Value(orderKey{}).(func())
+	if len(command) == 0 {
+		onOrdered = nil
+	}
 	for ctx.Err() == nil {
 		_, target, changed := r.publisher.getStatus()
 		// The check comes second, so that it has seen everything that preceded this leader.
@@ -65,7 +72,7 @@ func (r *router) callLeader(ctx context.Context, kind transport.Kind, command []
 		switch {
 		case target.ctx == nil:
 		case target.leader == r.self:
-			reply = r.submitRequest(ctx, &core.Request{Command: command})
+			reply = r.submitRequest(ctx, &core.Request{Command: command}, onOrdered)
 		case !r.mesh.IsConnected(target.leader): // A command that is relayed now could expire before its append.
 		case len(authorization) > 0 && len(command) > 0:
 			payload := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(authorization))), authorization, command)
@@ -76,7 +83,15 @@ func (r *router) callLeader(ctx context.Context, kind transport.Kind, command []
 				r.inbox.relayCommand(r.publisher.report.Load().Members, target.leader, command)
 				hasRelayed = true
 			}
-			reply = r.forwardRequest(ctx, target, forwardedKind, command)
+			if onOrdered == nil {
+				reply = r.forwardRequest(ctx, target, forwardedKind, command)
+				break
+			}
+			header, finish := r.sentOrder.startProposal(target.leader)
+			header.isRelayed = forwardedKind == transport.KindProposeRelayed
+			onOrdered()
+			reply = r.forwardRequest(ctx, target, transport.KindProposeOrdered, header.prependTo(command))
+			finish()
 		}
 		switch {
 		case reply.Outcome == core.OutcomeDone:
@@ -133,27 +148,48 @@ func (r *router) forwardRequest(ctx context.Context, target route, kind transpor
 
 func (r *router) newRequestHandler(kind transport.Kind) func(context.Context, network.Identity, []byte) ([]byte, error) {
 	return func(ctx context.Context, from network.Identity, command []byte) ([]byte, error) {
-		if !r.access.MayParticipate(from) {
-			// A new member retries until the leader has learnt of it.
-			return []byte{byte(core.OutcomeNotLeader)}, nil
-		}
-		if len(command) > MaxCommandSize || (kind == transport.KindReadIndex) != (len(command) == 0) {
-			return nil, fmt.Errorf("forwarded request has an invalid size of %d bytes", len(command))
-		}
-		pending := &core.Request{Command: command}
-		if kind != transport.KindProposeAuthorized && r.isRelayed(kind, command) {
-			pending.Reference = new(relay.NewReference(from, command))
-		}
-		reply := r.submitRequest(ctx, pending)
-		if reply.Outcome == core.OutcomeDone && len(command) > 0 {
-			entry := r.committed.get()
-			return slices.Concat([]byte{byte(outcomeCommitted)}, recovery.AppendEntryID(nil, entry.Generation, entry.Committed), reply.Result), nil
-		}
-		return slices.Concat([]byte{byte(reply.Outcome)}, reply.Result), nil
+		return r.serveRequest(ctx, from, kind, command, nil)
 	}
 }
 
-func (r *router) submitRequest(ctx context.Context, pending *core.Request) core.Response {
+func (r *router) serveOrderedProposal(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
+	header, command, err := parseOrderHeader(payload)
+	if err != nil {
+		return nil, err
+	}
+	kind := transport.KindPropose
+	if header.isRelayed {
+		kind = transport.KindProposeRelayed
+	}
+	r.receivedOrder.waitForPredecessor(ctx, from, header)
+	releaseSuccessor := sync.OnceFunc(func() { r.receivedOrder.recordQueued(from, header.number) })
+	defer releaseSuccessor() // A refused proposal is never queued.
+	return r.serveRequest(ctx, from, kind, command, releaseSuccessor)
+}
+
+// serveRequest passes onQueued to submitRequest.
+func (r *router) serveRequest(ctx context.Context, from network.Identity, kind transport.Kind, command []byte, onQueued func()) ([]byte, error) {
+	if !r.access.MayParticipate(from) {
+		// A new member retries until the leader has learnt of it.
+		return []byte{byte(core.OutcomeNotLeader)}, nil
+	}
+	if len(command) > MaxCommandSize || (kind == transport.KindReadIndex) != (len(command) == 0) {
+		return nil, fmt.Errorf("forwarded request has an invalid size of %d bytes", len(command))
+	}
+	pending := &core.Request{Command: command}
+	if kind != transport.KindProposeAuthorized && r.isRelayed(kind, command) {
+		pending.Reference = new(relay.NewReference(from, command))
+	}
+	reply := r.submitRequest(ctx, pending, onQueued)
+	if reply.Outcome == core.OutcomeDone && len(command) > 0 {
+		entry := r.committed.get()
+		return slices.Concat([]byte{byte(outcomeCommitted)}, recovery.AppendEntryID(nil, entry.Generation, entry.Committed), reply.Result), nil
+	}
+	return slices.Concat([]byte{byte(reply.Outcome)}, reply.Result), nil
+}
+
+// submitRequest calls onQueued, which may be nil, once pending is ahead of every later request.
+func (r *router) submitRequest(ctx context.Context, pending *core.Request, onQueued func()) core.Response {
 	if !r.isReplicaRunning() {
 		return core.Response{Outcome: core.OutcomeNotLeader}
 	}
@@ -168,6 +204,9 @@ func (r *router) submitRequest(ctx context.Context, pending *core.Request) core.
 		queue = r.reads
 	}
 	queue <- pending // Never blocks: the capacity is maxRequestCount.
+	if onQueued != nil {
+		onQueued()
+	}
 	select {
 	case reply := <-pending.Response:
 		return reply

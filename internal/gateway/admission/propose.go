@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -72,13 +73,19 @@ func (b *batch) storeBids(ctx context.Context, outcomes []*Outcome, handOver fun
 		}
 		if len(rest) == 0 {
 			b.endPreparation()
-			if handOver != nil {
-				time.AfterFunc(handoverDelay, handOver)
-			}
+		}
+		// A timeout would open the window while the bytes are still queued.
+		proposalContext := b.lifetime
+		if isLast := len(rest) == 0; handOver != nil {
+			proposalContext = replication.WithOrder(proposalContext, func() {
+				if isLast {
+					handOver()
+				}
+			})
 		}
 		// The close is ahead of these bids in the log, so they would only take up the link.
 		part = b.refuseLate(ctx, part, b.GetTiming().CutoffRound)
-		if err := b.proposeBids(part, acquired); err != nil {
+		if err := b.proposeBids(proposalContext, part, acquired); err != nil {
 			b.settleBudgets(rest, nil)
 			failUndecided(rest, err)
 			return
@@ -131,7 +138,7 @@ func (b *batch) refuseAfterClose(ctx context.Context, late []*Outcome) {
 }
 
 // proposeBids takes over outcomes and their charge.
-func (b *batch) proposeBids(outcomes []*Outcome, acquired charge) (err error) {
+func (b *batch) proposeBids(ctx context.Context, outcomes []*Outcome, acquired charge) (err error) {
 	proposed := slices.DeleteFunc(slices.Clone(outcomes), func(outcome *Outcome) bool {
 		hasFailed := !outcome.request.addProposed(1)
 		if hasFailed {
@@ -141,8 +148,7 @@ func (b *batch) proposeBids(outcomes []*Outcome, acquired charge) (err error) {
 	})
 	var verdicts []bidlog.Verdict
 	if len(proposed) > 0 {
-		// A timeout would open the window while the bytes are still queued.
-		verdicts, err = b.Log.Submit(b.lifetime, getSubmissions(proposed))
+		verdicts, err = b.Log.Submit(ctx, getSubmissions(proposed))
 		b.queue.isStalled.Store(err != nil)
 	}
 	b.window.releaseCharge(acquired, len(verdicts) > 0)

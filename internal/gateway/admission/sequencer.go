@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// handoverDelay separates two proposals of one session, so that they almost always reach the log in their order.
-	// It is below batchSpacing, so it delays no batch that is on time.
-	handoverDelay = time.Millisecond
 	// holdTimeout bounds a bid's wait for its predecessor. It outlasts a hedge of the predecessor between regions.
 	holdTimeout = time.Second
 	// holdCheckInterval is how often the log is read for predecessors that another gateway has stored.

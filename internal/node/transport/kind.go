@@ -61,6 +61,9 @@ const KindProposeRelayed Kind = 30
 // KindProposeAuthorized is KindPropose with an authorization that the leader checks again.
 const KindProposeAuthorized Kind = 31
 
+// KindProposeOrdered is KindPropose or KindProposeRelayed after a header that gives its position among the sender's proposals.
+const KindProposeOrdered Kind = 131
+
 // The repair of a replica, and the backfill of a gateway's history.
 const (
 	KindPinState Kind = 14 + iota
@@ -226,6 +229,7 @@ var kindSpecs = [256]kindSpec{
 	KindSnapshotChunk:  {"snapshot chunk", Bulk, replicas, MaxMessageSize, 4},
 
 	KindProposeAuthorized: {"propose authorized", Raft, gateways, MaxMessageSize, 4},
+	KindProposeOrdered:    {"propose ordered", Raft, gateways, MaxMessageSize, 5},
 
 	// The repair of a replica.
 	KindPinState:     {"pin state", Bulk, replicas, 64, 4},
