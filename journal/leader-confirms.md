@@ -31,6 +31,7 @@ A gateway used to store entry `e` of generation `g` and term `t` at both witness
 3. **The registry was not restored between the two answers.** The leader compares the keypers' fetch tokens, and calls the registry again after a change.
 4. **Each holder of the position holds the reservation of the bid's round.** The notice lists the rounds that the leader had confirmed before its write, which names them as a dependency.
    A bid for any other round is confirmed by its own gateway. The reservation before the proposal is unchanged.
+   The leader also reserves each open round that has bids. Otherwise distant rounds and auctions would cost both its confirmations and those of the followers.
 
 A confirmation also showed that the group was current at some time during the call. A notice shows that only for an entry that the call has appended, because its confirmation then began after the call did.
 So duplicates, lookups and all final refusals keep their own. For `TOO_LATE` that also stores the term starts that the refusing gateway has seen.

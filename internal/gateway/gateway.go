@@ -99,6 +99,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		GetClosedRound: func() network.Round { return g.log.GetProgress().ClosedThrough },
 		WatchProgress:  g.log.WatchProgress, WatchAppends: g.log.WatchAppends,
 		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
+		GetMarkedRounds:  g.log.GetIncompleteRounds,
 		ListRevocations:  g.listRevocations,
 	})
 	g.catalog = auctions.NewCatalog(g.auctions.Copy, nodeRuntime.MarketID, g.auctions.WaitCurrent)

@@ -41,6 +41,7 @@ type Log struct {
 	WatchProgress, WatchAppends func() <-chan struct{}
 	// ListRoundsAtRisk returns the rounds that a recovery from an older replica would have to mark, besides the closed ones.
 	ListRoundsAtRisk func() (roundset.Set, error)
+	GetMarkedRounds  func() roundset.Set
 	ListRevocations  func() (Revocations, error)
 }
 

@@ -35,7 +35,11 @@ func (c *Client) confirmWhileLeader(ctx context.Context) {
 	appended, progressed := c.log.WatchAppends(), c.log.WatchProgress()
 	// A proposer waits for the entry that was committed when it got its verdicts, which can be a later command of any kind.
 	// So the leader confirms every entry for a while after an append.
-	for appendedAt := time.Now(); c.group.IsLeader(); {
+	for appendedAt, reservedAt := time.Now(), time.Now(); c.group.IsLeader(); {
+		if appendedAt.After(reservedAt) && time.Since(reservedAt) >= reportInterval {
+			reservedAt = time.Now()
+			c.reserveRoundsWithBids()
+		}
 		closedRound, applied := c.log.GetClosedRound(), c.group.GetApplied()
 		isBusy, pollInterval := time.Since(appendedAt) < noticeTimeout, reportInterval
 		if isBusy {
@@ -54,6 +58,13 @@ func (c *Client) confirmWhileLeader(ctx context.Context) {
 			progressed = c.log.WatchProgress()
 		case <-time.After(pollInterval):
 		}
+	}
+}
+
+// reserveRoundsWithBids repeats the other gateways' reservations, so that the notices come to cover their distant rounds and auctions.
+func (c *Client) reserveRoundsWithBids() {
+	if atRisk, err := c.log.ListRoundsAtRisk(); err == nil { // After a failure those gateways go on confirming by themselves.
+		c.reserver.requestRounds(slices.Collect(atRisk.Subtract(c.log.GetMarkedRounds()).All()))
 	}
 }
 

@@ -49,22 +49,26 @@ func TestFollowerConfirmsOnlyWhatItsLeaderDoesNot(t *testing.T) {
 		}
 		return isLeader(leader), hasConfirmed
 	}
-	waitForNotices := func() {
+	waitForNotices := func(lead time.Duration) {
 		wait.Until(t, wait.NewCheck("a receipt that the leader has confirmed", func() bool {
-			hasReceipt, hasConfirmed := submitAtFollower(4*time.Second, 1)
+			hasReceipt, hasConfirmed := submitAtFollower(lead, 1)
 			return hasReceipt && !hasConfirmed
 		}))
 	}
 	requireOwnConfirmation := func(cause string, lead time.Duration, submissionCount int, cutRoles ...network.Role) {
-		waitForNotices()
+		waitForNotices(4 * time.Second)
 		wait.Until(t, wait.NewCheck("a receipt for "+cause, func() bool {
 			hasReceipt, hasConfirmed := submitAtFollower(lead, submissionCount, cutRoles...)
+			if lead > time.Minute {
+				lead += time.Minute // The leader reserves the round of a failed attempt that was stored.
+			}
 			require.True(t, !hasReceipt || hasConfirmed, cause)
 			return hasReceipt
 		}))
 	}
 	requireOwnConfirmation("a duplicate", 4*time.Second, 2)
 	requireOwnConfirmation("a round that the leader has not reserved", 10*time.Minute, 1)
+	waitForNotices(5 * time.Minute)
 	requireOwnConfirmation("a leader without keypers", 4*time.Second, 1, network.RoleKeyper)
 	requireOwnConfirmation("a leader without the registry", 4*time.Second, 1, network.RoleRegistry)
 }
