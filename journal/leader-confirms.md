@@ -47,3 +47,37 @@ A gateway waits only if it has a notice of the current term, which each close br
 After 300 ms without a notice, or a disconnection, it stops waiting until the next one. A leader that reaches no witness therefore delays receipts once.
 
 A follower knows only an upper bound of its bids' index, which may be a later attestation. The leader therefore confirms every entry for 300 ms after an append.
+
+## Each change's gain
+
+The load of `peak` for 14 s, with 64 keypers on one machine with 32 virtual AVX2 cores. Three alternating runs each, without the first 4 s. CPU is per node and round. All times are in ms.
+
+| | Receipt p50 | Its p99 | Keyper CPU | Registry CPU | Gateway CPU |
+|---|---|---|---|---|---|
+| Before (65429007) | 39.6, 39.3, 39.2 | 134, 131, 116 | 83, 83, 78 | 361, 425, 420 | 1,214, 1,114, 1,108 |
+| Slots at the registry, and a keyper keeps its log open | 41.5, 38.2, 39.0 | 164, 157, 102 | 79, 71, 77 | 315, 284, 306 | 1,211, 1,072, 1,157 |
+| **And notices, every 8 ms** | 18.5, 18.7, 18.0 | 93, 104, 101 | 76, 78, 74 | 236, 243, 229 | 1,096, 1,107, 1,100 |
+| The same every 4 ms | 15.7, 14.9, 14.4 | 104, 86, 78 | 100, 98, 96 | 291, 283, 278 | 1,286, 1,228, 1,200 |
+
+The first change has one part for each role, so the two CPU columns separate them. By the last two rows, a confirmation costs a keyper 0.18 ms and a registry node 0.38 ms.
+
+## The round trips between regions
+
+A receipt takes three round trips in series at the leader (probe, append, confirmation), and one more at a follower. Notices change none of them.
+Each way to remove one was worked through on paper. None was built.
+
+| Option | Saves, of 320 ms at a follower and 240 at the leader | Verdict |
+|---|---|---|
+| The probe runs beside the append | 80 | A late bid is then in the log, and a later leader can commit it. See below |
+| A probe that is already in flight, or a lease from its answer | 80 | An answer says nothing about a bid that arrived after the probe had left, except by the gateway's clock. A frozen machine stops that clock, and would admit a bid after its key |
+| The confirmation runs beside the append | 80 | The witnesses then hold entries that may never commit. After a power loss of all gateways and the loss of the leader, that looks like a restore, and marks rounds that promise 4 keeps complete |
+| The witnesses answer the origin | 40, at followers | Each keyper would send five answers for one. Its 125 calls a second already are about 30% of its CPU at peak |
+| The registry answers a follower's probe to the leader too, while the bids are forwarded | 40, at followers | Sound. It doubles the registry's answers, and the leader would hold and refuse proposals. It gains nothing for traders beside the leader |
+
+Only the first is both sound and enough for 180 ms beside the leader. It needs tentative bids, in either of two forms:
+
+- **Applied, and voided after a late close.** Segments, the ID index, quotas, sessions and every reader must then handle a bid that is taken back.
+- **Staged in the log, and released by a second entry.** The state machine stays as it is, but the confirmation must overlap that second commit, or nothing is saved.
+  A restore can then lose the release of an acknowledged bid and keep its staged entry. So each new leader must fence and read the registry before it applies anything, which adds a round trip to every election.
+
+Both change the rules of recovery. They need more testing than there was time for, so the goals of 180 ms in four regions and 220 ms at distant followers are missed.
