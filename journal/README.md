@@ -17,7 +17,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [auctions-design](auctions-design.md) | Auctions that can be halted, postponed or cancelled: rejected options, the plan and its review | |
 | [auction-log](auction-log.md) | Paxos at the keypers decides each record of the auction log, without a Raft command | |
 | [auction-keys](auction-keys.md) | The hourly DKG's code makes, reshares and erases the long-term keys; DKG work yields at every period | |
-| [auction-releases](auction-releases.md) | The release machine, relay and proof archive run a second time, for the locks of auctions | |
+| [auction-releases](auction-releases.md) | The release machine, relay and proof archive run a second time, for the locks of auctions; how the SDK reuses its round code | |
 
 ## Pairing
 

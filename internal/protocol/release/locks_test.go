@@ -42,6 +42,27 @@ func TestHundredLocksOfOneTriggerAreLive(t *testing.T) {
 		cluster.RequireReleased(cluster.Nodes, last)
 	}
 	require.Zero(t, countRequests(gateway))
+	require.Equal(t, 2*200, sumOver(cluster.Nodes, func(node *releasetest.Node) int { return node.Model.Counts.Combine }), "one key and one signature per lock")
+}
+
+func TestHundredLocksOpenInTimeWithoutTheSpareKeypers(t *testing.T) {
+	t.Parallel()
+	for name, breakKeyper := range map[string]func(*releasetest.Node){
+		"silent": func(keyper *releasetest.Node) { keyper.Stop(false) },
+		"lying":  func(keyper *releasetest.Node) { keyper.EditMessage = releasetest.Lie },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newLockCluster(t, 64, 43)
+			cluster.AddLocks(100)
+			cluster.Run(10 * time.Second)
+			for _, keyper := range cluster.Nodes[:21] {
+				breakKeyper(keyper)
+			}
+			cluster.TriggerLocks()
+			cluster.Run(3 * time.Second)
+			cluster.RequireReleased(cluster.Nodes[21:], 100)
+		})
+	}
 }
 
 func TestNodesThatHoldEveryLockSendNothing(t *testing.T) {

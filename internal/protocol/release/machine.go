@@ -214,6 +214,10 @@ func (m *Machine) HandleTrigger(round network.Round, receivedAt time.Time) {
 		if state := m.createRound(live); state != nil {
 			state.live = true
 			state.activate(receivedAt, receivedAt.Add(m.getFirstRetransmitDelay()))
+			// The key shares of many locks are pushed too, but each lock is combined once, in a batch. See journal/auction-releases.md.
+			if round-previous > maxLiveStep && !state.divided {
+				m.divideRound(receivedAt, state)
+			}
 		}
 	}
 	m.requestScan()

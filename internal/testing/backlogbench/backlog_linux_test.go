@@ -1,4 +1,5 @@
 // Package backlogbench_test times the end of an outage, which it shortens by moving the nodes' clocks forward.
+// It also times many auctions that open at one trigger.
 //
 //	make build && go test ./internal/testing/backlogbench -bench . -benchtime 1x -node-binary $PWD/bin/tuvalo-bench
 package backlogbench_test
