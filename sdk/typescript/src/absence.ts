@@ -10,14 +10,14 @@ export function needsBidHashes({ included, root, leaves }: MerkleProof): boolean
 }
 
 /** Returns the verified, sorted leaves of `root`. */
-export function fetchBidHashes(nodes: NodePool, scope: Scope, root: MerkleProof["root"]): Promise<string[]> {
+export function fetchBidHashes(nodes: NodePool, scope: Scope, root: MerkleProof["root"], auction?: string): Promise<string[]> {
   // A gateway keeps its progress across attempts, because a large round may take longer than one.
   const progress = new Map<object, Uint8Array[]>();
   return nodes.call(scope, { roles: ["gateways"], hedgesSingly: true }, async (gateway, signal) => {
     const hashes = progress.get(gateway) ?? [];
     progress.delete(gateway);
     while (hashes.length < root.bidCount) {
-      const request = { round: BigInt(root.round), firstIndex: BigInt(hashes.length) };
+      const request = { round: BigInt(root.round), firstIndex: BigInt(hashes.length), auction };
       const { bidHashes } = await gateway.bids.getBidHashes(request, { signal, headers: ACCEPT_INCOMPLETE_HEADERS }).catch((error: unknown) => {
         progress.set(gateway, hashes);
         throw error;
@@ -36,7 +36,7 @@ export class AbsenceProver {
 
   constructor(private readonly nodes: NodePool) {}
 
-  async addBidHashes(scope: Scope, inclusion: Inclusion): Promise<Inclusion> {
+  async addBidHashes(scope: Scope, inclusion: Inclusion, auction?: string): Promise<Inclusion> {
     if (!needsBidHashes(inclusion)) return inclusion;
     const key = `${inclusion.root.root}/${inclusion.root.bidCount}`;
     // A fetch ends with the call that started it. One of the waiting calls then starts the next.
@@ -46,7 +46,7 @@ export class AbsenceProver {
       if (bidHashes) return { ...inclusion, bidHashes };
       if (this.#last === shared) break;
     }
-    const hashes = fetchBidHashes(this.nodes, scope, inclusion.root);
+    const hashes = fetchBidHashes(this.nodes, scope, inclusion.root, auction);
     this.#last = { key, hashes: hashes.catch(() => undefined) };
     return { ...inclusion, bidHashes: await hashes };
   }

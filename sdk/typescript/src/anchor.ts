@@ -102,15 +102,15 @@ interface RegistryAnswer {
 }
 
 /** Returns the registry's verified signatures on a recent round, without the gateways, which could withhold them. */
-async function askRegistry(nodes: NodePool, signal: AbortSignal, entry: ScheduleEntry, round: number): Promise<RegistryAnswer> {
-  const { registries } = nodes.chain.getRoster(entry.record.rosterVersion);
-  const request = { round: BigInt(round), marketId: nodes.chain.getMarketId() };
+async function askRegistry(nodes: NodePool, chain: Chain, signal: AbortSignal, entry: ScheduleEntry, round: number): Promise<RegistryAnswer> {
+  const { registries } = chain.getRoster(entry.record.rosterVersion);
+  const request = { round: BigInt(round), marketId: chain.getBidDomain() };
   const outcomes = await Promise.allSettled(registries.map((member, index) =>
     new Scope(signal).setTimeout(WITNESS_TIMEOUT_MS).run(async (scope) => {
       const { offer, signature, denial } = await nodes.getEndpoint(member).anchors.getCountersignature(request, { signal: scope.signal });
       const bidSet = offer?.bidSet?.round === BigInt(round) ? offer.bidSet : undefined;
       const vote = create(VoteSchema, { index, signature: bidSet ? signature : denial });
-      const digest = bidSet ? computeAnchorDigest(nodes.chain, bidSet) : computeDenialDigest(nodes.chain, round);
+      const digest = bidSet ? computeAnchorDigest(chain, bidSet) : computeDenialDigest(chain, round);
       return (await verifySignature(member.identity, digest, vote.signature)) ? [{ bidSet, vote }] : [];
     }),
   ));
@@ -126,12 +126,12 @@ async function askRegistry(nodes: NodePool, signal: AbortSignal, entry: Schedule
 }
 
 /** Throws if any gateway still serves the bids of `lost`. One gateway's mark must not outweigh them. */
-async function confirmLoss(nodes: NodePool, signal: AbortSignal, lost: Anchor): Promise<void> {
-  const request = { round: BigInt(lost.round), bidHash: new Uint8Array(HASH_SIZE) };
+async function confirmLoss(nodes: NodePool, chain: Chain, signal: AbortSignal, lost: Anchor): Promise<void> {
+  const request = { round: BigInt(lost.round), bidHash: new Uint8Array(HASH_SIZE), auction: chain.auction?.name };
   const holder = await new Scope(signal).setTimeout(WITNESS_TIMEOUT_MS).run((scope) =>
     Promise.any(nodes.listCandidates(["gateways"]).map(async (gateway) => {
       const answer = await gateway.bids.getInclusion(request, { signal: scope.signal, headers: ACCEPT_INCOMPLETE_HEADERS });
-      const root = await verifyBidRoot(nodes.chain, lost.round, answer.root);
+      const root = await verifyBidRoot(chain, lost.round, answer.root);
       if (!haveSameBids(root, lost)) throw new Error("the gateway lacks the bids too");
       return gateway;
     })).catch(() => undefined),
@@ -142,12 +142,11 @@ async function confirmLoss(nodes: NodePool, signal: AbortSignal, lost: Anchor): 
 
 /** Compares a gateway's verified `root` with what the registry has signed. `served` is what the gateway has sent. */
 export async function reconcileAnchor(
-  nodes: NodePool, signal: AbortSignal, entry: ScheduleEntry, root: MerkleProof["root"], served: { anchor?: WireAnchor | undefined; denials: Vote[] },
+  nodes: NodePool, chain: Chain, signal: AbortSignal, entry: ScheduleEntry, root: MerkleProof["root"], served: { anchor?: WireAnchor | undefined; denials: Vote[] },
 ): Promise<Pick<Inclusion, "anchor" | "lostAnchor" | "denials">> {
-  const { chain } = nodes;
   if (served.denials.length > 0) await verifyDenials(chain, entry, root.round, served.denials);
   // A gateway that has changed the round would withhold its anchor, and lying registry nodes could give it denials.
-  const answer: RegistryAnswer = served.anchor ? { majoritySet: served.anchor } : await askRegistry(nodes, signal, entry, root.round);
+  const answer: RegistryAnswer = served.anchor ? { majoritySet: served.anchor } : await askRegistry(nodes, chain, signal, entry, root.round);
   const denials = answer.denials ?? served.denials;
   const withoutAnchor = { anchor: undefined, ...(denials.length > 0 && { denials: encodeVotes(denials) }) };
   if (!answer.majoritySet) return withoutAnchor;
@@ -157,6 +156,6 @@ export async function reconcileAnchor(
     return signed.signatures.length >= threshold ? { anchor: signed } : withoutAnchor;
   }
   if (!root.mayBeIncomplete) throw createContradictionError(root);
-  await confirmLoss(nodes, signal, signed);
+  await confirmLoss(nodes, chain, signal, signed);
   return { ...withoutAnchor, lostAnchor: signed };
 }

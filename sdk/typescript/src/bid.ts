@@ -4,7 +4,7 @@ import { hkdf } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import type { Chain, ScheduleEntry } from "./chain.js";
-import { decapsulate, type Encapsulation } from "./curve.js";
+import { decapsulate, type Encapsulation, isAuctionKey } from "./curve.js";
 import { type Bytes, decodeHex, encodeHex, encodeText, encodeUint64, G1_SIZE } from "./digest.js";
 import { getSubtleCrypto, type TraderKey, verifySignature } from "./ed25519.js";
 import { RefusalError, VerificationError } from "./errors.js";
@@ -14,7 +14,7 @@ import type { SealedBid } from "./sealed.js";
 export const MAX_PAYLOAD_SIZE = 16384;
 export const BID_ID_SIZE = 16;
 
-const FORMAT_VERSION = 1;
+const [ROUND_FORMAT, AUCTION_FORMAT] = [1, 2];
 const MIN_SIZE_CLASS = 256;
 const [ROUND_OFFSET, EPOCH_OFFSET, TRADER_OFFSET, ID_OFFSET, POINT_OFFSET] = [1, 9, 17, 49, 65];
 const NONCE_SIZE = 12;
@@ -53,14 +53,15 @@ async function computeHash(data: Bytes): Promise<Bytes> {
 export async function parseBid(data: Uint8Array): Promise<SealedBid> {
   const bytes = new Uint8Array(data);
   const sizeClass = bytes.length - OVERHEAD;
-  if (bytes[0] !== FORMAT_VERSION || sizeClass !== getSizeClass(sizeClass) || sizeClass > MAX_PAYLOAD_SIZE) {
-    const expected = `version ${FORMAT_VERSION} and ${OVERHEAD} bytes plus a power of two from ${MIN_SIZE_CLASS} to ${MAX_PAYLOAD_SIZE}`;
+  if ((bytes[0] !== ROUND_FORMAT && bytes[0] !== AUCTION_FORMAT) || sizeClass !== getSizeClass(sizeClass) || sizeClass > MAX_PAYLOAD_SIZE) {
+    const expected = `version ${ROUND_FORMAT} or ${AUCTION_FORMAT}, and ${OVERHEAD} bytes plus a power of two from ${MIN_SIZE_CLASS} to ${MAX_PAYLOAD_SIZE}`;
     throw new RefusalError("malformed", `sealed bid has format version ${bytes[0]} and ${bytes.length} bytes, expected ${expected}`);
   }
   const view = new DataView(bytes.buffer);
   return {
     round: Number(view.getBigUint64(ROUND_OFFSET)),
     epoch: Number(view.getBigUint64(EPOCH_OFFSET)),
+    ...(bytes[0] === AUCTION_FORMAT && { isAuction: true }),
     trader: encodeHex(bytes.subarray(TRADER_OFFSET, ID_OFFSET)),
     id: encodeHex(bytes.subarray(ID_OFFSET, POINT_OFFSET)),
     hash: encodeHex(await computeHash(bytes)),
@@ -90,10 +91,17 @@ function createBidId(): Uint8Array {
   return concatBytes(time, randomBytes(BID_ID_SIZE - time.length));
 }
 
+/** The epoch of a round, or what stands for it in the bids of an auction. */
+export type KeySource = Pick<ScheduleEntry, "epoch" | "epochHash" | "publicKey">;
+
+export function getAuctionKeySource({ number, identity, publicKey }: NonNullable<Chain["auction"]>): KeySource {
+  return { epoch: number, epochHash: hexToBytes(identity), publicKey: hexToBytes(publicKey) };
+}
+
 /** Only test vectors pass `nonce`. */
 export type SealPlaintext = (plaintext: Bytes, id?: string, nonce?: Bytes) => Promise<SealedBid>;
 
-async function deriveKey(chain: Chain, entry: ScheduleEntry, round: number, trader: Uint8Array, { point, pairingValue }: Encapsulation) {
+async function deriveKey(chain: Chain, entry: KeySource, round: number, trader: Uint8Array, { point, pairingValue }: Encapsulation) {
   const info = chain.startDigest("tuvalo/bid-key/v1").addFixed(entry.epochHash).addUint64(round).addFixed(trader).addFixed(point, G1_SIZE);
   return getSubtleCrypto().importKey("raw", hkdf(sha256, pairingValue, undefined, info.sum(), 32), "AES-GCM", false, ["encrypt", "decrypt"]);
 }
@@ -108,7 +116,7 @@ export async function isSignedForMarket(chain: Chain, bid: SealedBid): Promise<b
 }
 
 /** Opens `bid` as the exchange does, with the verified key of its round. `entry` covers that round. */
-export async function openBid(chain: Chain, entry: ScheduleEntry, bid: SealedBid, roundKey: string): Promise<OpenedBid> {
+export async function openBid(chain: Chain, entry: KeySource, bid: SealedBid, roundKey: string): Promise<OpenedBid> {
   const [unsigned, trader] = [new Uint8Array(bid.bytes.subarray(0, -SIGNATURE_SIZE)), hexToBytes(bid.trader)];
   if (!(await isSignedForMarket(chain, bid)) || bid.epoch !== entry.epoch) {
     throw new VerificationError(`bid ${bid.id} is not signed by its trader for this market and for epoch ${entry.epoch}`);
@@ -125,13 +133,20 @@ export async function openBid(chain: Chain, entry: ScheduleEntry, bid: SealedBid
   return equalBytes(padPayload(payload), new Uint8Array(plaintext)) ? { status: "ok", payload: encodeHex(payload) } : invalid;
 }
 
+/** Is `openBid` for a bid of the chain's auction. It verifies `auctionKey`. */
+export async function openAuctionBid(chain: Chain, bid: SealedBid, auctionKey: Uint8Array): Promise<OpenedBid> {
+  const source = chain.auction && getAuctionKeySource(chain.auction);
+  if (!source || !isAuctionKey(source.publicKey, source.epochHash, auctionKey)) throw new VerificationError(`the key is not that of the auction of bid ${bid.id}`);
+  return openBid(chain, source, bid, encodeHex(auctionKey));
+}
+
 /** Derives the key of `encapsulation` for `trader`, and returns a function that encrypts and signs with it. */
 export async function createSealFunction(
-  chain: Chain, entry: ScheduleEntry, round: number, trader: TraderKey, encapsulation: Encapsulation,
+  chain: Chain, entry: KeySource, round: number, trader: TraderKey, encapsulation: Encapsulation,
 ): Promise<SealPlaintext> {
   const [identity, { point }] = [hexToBytes(trader.identity), encapsulation];
   const key = await deriveKey(chain, entry, round, identity, encapsulation);
-  const prefix = concatBytes(Uint8Array.of(FORMAT_VERSION), encodeUint64(round), encodeUint64(entry.epoch), identity);
+  const prefix = concatBytes(Uint8Array.of(chain.auction ? AUCTION_FORMAT : ROUND_FORMAT), encodeUint64(round), encodeUint64(entry.epoch), identity);
   return async (plaintext, id, nonce = randomBytes(NONCE_SIZE)) => {
     const header = concatBytes(prefix, id === undefined ? createBidId() : decodeHex("bid ID", id, BID_ID_SIZE), point, nonce);
     const ciphertext = await crypto.subtle.encrypt({ name: "AES-GCM", iv: nonce, additionalData: header }, key, plaintext);

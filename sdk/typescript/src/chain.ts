@@ -35,17 +35,19 @@ export async function verifyVotes(subject: string, members: Member[], votes: Vot
 
 /** A chain is bound to one market: whatever is verified against it must belong to that market. */
 export class Chain {
-  readonly #versions: { roster: Roster; hash: Bytes; change?: RosterChange }[] = [];
+  #versions: { roster: Roster; hash: Bytes; change?: RosterChange }[] = [];
   /** Every market that a roster has listed, in the order of creation. */
-  readonly #markets: { id: string; name: string; createdVersion: bigint }[] = [];
+  #markets: { id: string; name: string; createdVersion: bigint }[] = [];
   /** The market ID of every gateway identity that a roster has listed. */
-  readonly #gatewayMarkets = new Map<string, string>();
+  #gatewayMarkets = new Map<string, string>();
   #selector: string;
 
   /** `market` is a market ID, or a name, which means the newest market that has had it. */
   constructor(
     readonly genesis: Genesis,
     market = DEFAULT_MARKET_NAME,
+    /** If it is set, bids and all statements about them are those of this auction. */
+    readonly auction?: { name: string; number: number; identity: string; publicKey: string },
   ) {
     this.#selector = market === DEFAULT_MARKET_NAME ? "" : market;
     this.#appendRoster(genesis.roster, computeRosterHash(genesis.roster));
@@ -83,7 +85,20 @@ export class Chain {
 
   /** Returns a chain of the same market that holds only the genesis. */
   rewind(): Chain {
-    return new Chain(this.genesis, encodeHex(this.getMarketId()));
+    return new Chain(this.genesis, encodeHex(this.getMarketId()), this.auction);
+  }
+
+  /** Returns a view for the bids of `auction`, which shares the rosters of this chain. */
+  selectAuction(auction: Chain["auction"]): Chain {
+    if (!auction) return this;
+    const view = new Chain(this.genesis, encodeHex(this.getMarketId()), auction);
+    [view.#versions, view.#markets, view.#gatewayMarkets] = [this.#versions, this.#markets, this.#gatewayMarkets];
+    return view;
+  }
+
+  /** Returns what every signature on bids binds: the market ID, or the identity of the selected auction. */
+  getBidDomain(): Bytes {
+    return this.auction ? hexToBytes(this.auction.identity) : this.getMarketId();
   }
 
   /** Returns the selected market's gateways in `roster`, which are none if it lacks that market. */
@@ -93,9 +108,9 @@ export class Chain {
     return roster.markets.find(({ name, createdVersion }) => name === selected?.name && createdVersion === selected.createdVersion)?.gateways ?? [];
   }
 
-  /** Starts a digest that binds the market ID. */
+  /** Starts a digest that binds `getBidDomain`. */
   startMarketDigest(domain: string): Digest {
-    return new Digest(domain).addFixed(this.getMarketId());
+    return new Digest(domain).addFixed(this.getBidDomain());
   }
 
   /** Starts a digest that binds the network ID. */

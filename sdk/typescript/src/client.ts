@@ -2,7 +2,9 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { AbsenceProver } from "./absence.js";
 import { ACCEPT_INCOMPLETE_HEADERS, getAnchorStatus, omitDenials, reconcileAnchor } from "./anchor.js";
-import { BID_ID_SIZE, createSealFunction, isSignedForMarket, openBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
+import type { Auction } from "./auction-records.js";
+import { AuctionCache, isPending } from "./auctions.js";
+import { BID_ID_SIZE, createSealFunction, getAuctionKeySource, isSignedForMarket, openAuctionBid, openBid, type OpenedBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
 import { type BidPage, fetchBidPage, type ListCursor, type ListEntry } from "./bid-list.js";
 import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
@@ -40,6 +42,9 @@ const MAX_CACHED_ROUNDS_PER_TRADER = 8;
 /** A round number, or a time that stands for the first round that is not due before it. */
 export type RoundOrTime = number | Date;
 
+/** A receipt, or the part of one that names a bid. */
+type InclusionSubject = Pick<Receipt, "round" | "bidHash" | "auctionIdentity"> & Partial<Pick<Receipt, "epoch">>;
+
 export interface CallOptions {
   /** The default is 10 s. For a call that waits for a round, the default counts from that round's trigger time. */
   timeoutMs?: number;
@@ -51,6 +56,17 @@ export interface CheckOptions extends CallOptions {
   acceptIncomplete?: boolean;
   /** Lets the saved result prove that its round is unanchored. Verifiers from before denials refuse such a result. */
   includeDenials?: boolean;
+}
+
+export interface AuctionOptions extends CallOptions {
+  /** The name of the auction that the call is about. */
+  auction?: string;
+}
+
+/** One bid of an opened auction. `tuvalo verify` checks the JSON of `{ receipt, ...inclusion }` offline. */
+export interface CheckedAuctionBid extends OpenedBid {
+  auctionKey: string;
+  inclusion: Inclusion;
 }
 
 export interface ListOptions extends CallOptions {
@@ -96,12 +112,14 @@ export class Client {
   readonly #nodes: NodePool;
   readonly #rostersLoaded: Promise<void>;
   readonly #schedule: Schedule;
+  readonly #auctions: AuctionCache;
   readonly #submitter: Submitter;
   readonly #membership: MembershipChecker;
   readonly #absences: AbsenceProver;
   readonly #triggers: TriggerTracker;
   readonly #statusBatchers = new Map<string, QueryBatcher<TimedStatus>>();
   readonly #encapsulators = new Map<number, Encapsulator>();
+  readonly #auctionEncapsulators = new WeakMap<Auction, Encapsulator>();
   /** How long the latest first encapsulation for a round took. */
   #encapsulationMs = FIRST_ENCAPSULATION_MS;
   /** Their bid keys cannot be extracted from Web Crypto. */
@@ -120,9 +138,10 @@ export class Client {
     this.#rostersLoaded = options.rosters === undefined ? Promise.resolve() : extendChainFromFile(this.#nodes.chain, options.rosters);
     this.#rostersLoaded.catch(() => {}); // Every call reports the error.
     this.#schedule = new Schedule(this.#nodes);
+    this.#auctions = new AuctionCache(this.#nodes);
     this.#absences = new AbsenceProver(this.#nodes);
-    this.#membership = new MembershipChecker(this.#nodes, ({ signal }, { round, hash }) =>
-      this.#fetchInclusion({ round, bidHash: hash }, { signal, timeoutMs: Infinity, acceptIncomplete: true, assumeSortedLeaves: true }));
+    this.#membership = new MembershipChecker(this.#nodes, ({ signal }, { round, hash }, auction) =>
+      this.#fetchInclusion({ round, bidHash: hash }, { auction, signal, timeoutMs: Infinity, acceptIncomplete: true, assumeSortedLeaves: true }));
     this.#submitter = new Submitter(this.#nodes, options.sendMarginMs);
     this.#triggers = new TriggerTracker(this.#genesis, (scope) => this.#schedule.fetchTrigger(scope));
   }
@@ -201,6 +220,52 @@ export class Client {
     return (await this.#markIfDue(sealPlaintext, round, options))(plaintext);
   }
 
+  /** Returns the verified state of an auction, with every change that was acknowledged before the call. Show its terms to the trader. */
+  async getAuction(name: string, options?: CallOptions): Promise<Auction> {
+    if (typeof name !== "string") throw new TypeError("name is not a string");
+    return this.#run(options, (scope) => this.#auctions.fetchState(scope, name));
+  }
+
+  /** Yields the verified state of an auction now and after its changes, and ends after a lock or a cancellation. It has no timeout. */
+  async *watchAuction(name: string, { signal }: Pick<CallOptions, "signal"> = {}): AsyncGenerator<Auction, void> {
+    for (let version = 0, mayChange = true; mayChange; ) {
+      const knownVersion: number = version;
+      const auction: Auction = await this.#run({ signal, timeoutMs: Infinity }, (scope) => this.#auctions.fetchState(scope, name, knownVersion));
+      [version, mayChange] = [auction.version, isPending(auction)];
+      yield auction;
+    }
+  }
+
+  /** Yields the names of the market's auctions in the order of their creation. Nothing proves the list. The timeout applies to each page. */
+  async *listAuctions({ onlyPending = false, ...options }: CallOptions & { onlyPending?: boolean } = {}): AsyncGenerator<string, void> {
+    for (let after: number | undefined = 0; after !== undefined; ) {
+      const afterNumber: number = after;
+      const page = await this.#run(options, (scope) => this.#auctions.listPage(scope, afterNumber, onlyPending));
+      yield* page.map(({ name }) => name);
+      after = page.at(-1)?.number;
+    }
+  }
+
+  /**
+   * Encrypts `payload` to a result of `getAuction`, for its last closing round. Nobody can read it before the earliest round of its terms.
+   * If a postponement has followed and `submit` is `too_late`, seal again for the new state, with the first bid's `id`.
+   */
+  async sealAuctionBid(trader: TraderKey, auction: Auction, payload: Payload, options?: CallOptions & { id?: string }): Promise<SealedBid> {
+    const plaintext = padPayload(payload);
+    if (typeof auction?.name !== "string") throw new TypeError("auction is not a result of getAuction");
+    const round = this.#genesis.checkRound(auction.closingRounds.at(-1) ?? 0);
+    const verified = await this.#run(options, (scope) => this.#auctions.getByName(scope, auction.name));
+    // The caller may have stored and edited its copy, and the bid must have the terms that the trader has seen.
+    if (verified.identity !== auction.identity || JSON.stringify(verified.terms) !== JSON.stringify(auction.terms)) {
+      throw new VerificationError(`auction "${auction.name}" of this market has another identity or other terms`);
+    }
+    const source = getAuctionKeySource(verified);
+    const encapsulator = this.#auctionEncapsulators.get(verified) ?? new Encapsulator(source.publicKey, source.epochHash);
+    this.#auctionEncapsulators.set(verified, encapsulator);
+    const sealPlaintext = await createSealFunction(this.#nodes.chain.selectAuction(verified), source, round, trader, encapsulator.encapsulate());
+    return (await this.#markIfDue(sealPlaintext, round, options))(plaintext, options?.id);
+  }
+
   /**
    * Returns the verified receipt once a majority of the gateways has stored the bid durably. The same bid may be submitted
    * again at any time, but it is not sent for the first time once its round is due. An unanswered bid or a result of `parseBid` is then sent only if
@@ -214,14 +279,15 @@ export class Client {
     deliveries.set(bid, delivery);
     delivery.possibleStoreCount++;
     const outcome = this.#run(options, async (scope) => {
+      const chain = bid.isAuction ? await this.#auctions.selectChain(scope, bid.epoch) : this.#nodes.chain;
       try {
-        return await this.#submitUnlessExposed(scope, bid);
+        return await this.#submitUnlessExposed(scope, bid, chain);
       } catch (error) {
         if (!(error instanceof ExposureError) || delivery.unconfirmedCopyCount + delivery.sentCopyCount === 0) throw error;
       }
-      await this.#requireInclusion(scope, bid);
+      await this.#requireInclusion(scope, bid, chain);
       delivery.sentCopyCount++;
-      return this.#submitUnlessExposed(scope, bid).catch((error: unknown) => {
+      return this.#submitUnlessExposed(scope, bid, chain).catch((error: unknown) => {
         // Any other error would deny that the bid is stored.
         throw error instanceof UnknownOutcomeError ? error : new UnknownOutcomeError(bid, error);
       });
@@ -232,35 +298,35 @@ export class Client {
     });
   }
 
-  async #submitUnlessExposed(scope: Scope, bid: SealedBid): Promise<Receipt> {
+  async #submitUnlessExposed(scope: Scope, bid: SealedBid, chain: Chain): Promise<Receipt> {
     if (isUnsent(bid) && (await this.#triggers.confirmDue(scope, bid.round, this.#submitter.sendMarginMs)) && isUnsent(bid)) {
       throw createExposureError(bid);
     }
     checkSecrecy(bid);
     scope.signal.throwIfAborted();
-    return this.#submitter.submit(scope, bid);
+    return this.#submitter.submit(scope, bid, chain);
   }
 
   /** Throws the outcome of a due round's bid, unless the round holds it. The query has only its hash. */
-  async #requireInclusion(scope: Scope, bid: SealedBid): Promise<void> {
+  async #requireInclusion(scope: Scope, bid: SealedBid, chain: Chain): Promise<void> {
     // The absence of another market's bid from this market's round says nothing.
-    if (!(await isSignedForMarket(this.#nodes.chain, bid))) throw new RefusalError("bad_signature", "the bid is not signed for this client's market; it was not sent");
-    const included = await this.#membership.isIncluded(scope, bid).catch((error: unknown) => {
+    if (!(await isSignedForMarket(chain, bid))) throw new RefusalError("bad_signature", "the bid is not signed for this client's market; it was not sent");
+    const included = await this.#membership.isIncluded(scope, bid, chain.auction?.name).catch((error: unknown) => {
       throw error instanceof NeverScheduledError ? error : new UnknownOutcomeError(bid, error);
     });
     if (!included) throw new RefusalError("too_late", `round ${bid.round} has closed without this bid; it was not sent after its trigger time`);
   }
 
   /** Asks for the outcome of a submission, typically after an `UnknownOutcomeError`. */
-  async lookupBid(trader: TraderKey, id: string, options?: CallOptions): Promise<Lookup> {
-    const { chain } = this.#nodes;
+  async lookupBid(trader: TraderKey, id: string, options?: AuctionOptions): Promise<Lookup> {
     const [identity, bidId] = [hexToBytes(trader.identity), decodeHex("bid ID", id, BID_ID_SIZE)];
     return this.#run(options, async (scope) => {
+      const chain = await this.#auctions.selectChain(scope, options?.auction);
       // The digest needs the market's ID, which #run has resolved.
       const signature = await trader.sign(chain.startMarketDigest("tuvalo/bid-lookup/v1").addFixed(identity).addFixed(bidId, BID_ID_SIZE).sum());
       return this.#nodes.call(scope, { roles: ["gateways"] }, async (gateway, signal) => {
-        const answer = await gateway.bids.lookupBid({ trader: identity, bidId, signature, includeReceivedAt: true }, { signal });
-        const receipt = answer.receipt && decodeReceipt(answer.receipt);
+        const answer = await gateway.bids.lookupBid({ trader: identity, bidId, signature, includeReceivedAt: true, auction: options?.auction }, { signal });
+        const receipt = answer.receipt && decodeReceipt(answer.receipt, chain.auction);
         if (receipt) {
           if (receipt.trader !== trader.identity || receipt.bidId !== encodeHex(bidId)) throw new VerificationError("receipt is for another trader or bid ID");
           await this.#nodes.verifyAnswer(gateway, signal, () => verifyReceipt(chain, receipt));
@@ -286,11 +352,13 @@ export class Client {
 
   /**
    * Checks a saved receipt in any form of `parseReceipt`, and every field that was saved with it. The receipt must be of this
-   * client's market. It contacts a node only if the receipt names a roster version that this client lacks.
+   * client's market. It contacts a node only if the receipt names a roster version or an auction that this client lacks.
    * A proof of absence needs its `bidHashes`, unless `assumeSortedLeaves` trusts its gateway.
    */
   async verifyReceipt(saved: Receipt | string | object, options?: CallOptions & { assumeSortedLeaves?: boolean }): Promise<void> {
-    const [{ chain }, parsed] = [this.#nodes, readSavedReceipt(saved)];
+    const parsed = readSavedReceipt(saved);
+    const isAuction = parsed.receipt.auctionIdentity !== undefined;
+    const chain = isAuction ? await this.#run(options, (scope) => this.#auctions.selectChain(scope, parsed.receipt.epoch)) : this.#nodes.chain;
     await verifyReceipt(chain, parsed.receipt).catch(async (error: unknown) => {
       if (!(error instanceof UnknownRosterError)) throw error;
       const getRoster = async () => chain.getRoster(parsed.receipt.rosterVersion);
@@ -311,6 +379,7 @@ export class Client {
 
   /** Is `checkInclusion`, but also waits for the round key and opens `bid` with it. */
   async checkBid(bid: SealedBid, options?: CheckOptions): Promise<BidEvidence> {
+    if (bid.isAuction) throw new TypeError("the bid is for an auction; use checkAuctionBid");
     const fetchEvidence = async (scope: Scope) => {
       const bound = { ...options, signal: scope.signal };
       const [inclusion, release] = await Promise.all([
@@ -326,38 +395,65 @@ export class Client {
   }
 
   /**
+   * Is `checkBid` for the bid of an auction. It waits for the opening, by default without a timeout, because the auction may be postponed.
+   * It throws a `RefusalError` with the reason `auction_cancelled` if the key will never be released.
+   */
+  async checkAuctionBid(bid: SealedBid, options?: CallOptions): Promise<CheckedAuctionBid> {
+    if (!bid.isAuction) throw new TypeError("the bid is for a round; use checkBid");
+    return this.#run({ ...options, timeoutMs: options?.timeoutMs ?? Infinity }, async (scope) => {
+      const [chain, bound] = [await this.#auctions.selectChain(scope, bid.epoch), { signal: scope.signal, timeoutMs: Infinity }];
+      const name = chain.auction?.name ?? "";
+      let last: Auction | undefined;
+      for await (const state of this.watchAuction(name, bound)) last = state;
+      if (!last?.lockNumber) throw new RefusalError("auction_cancelled", `auction "${name}" is cancelled, so its key is never released`);
+      const [request, dueAtMs] = [{ lockNumber: BigInt(last.lockNumber) }, this.#genesis.getTriggerTimeMs(last.openingRound)];
+      const opened = await this.#nodes.call(scope, { roles: ["gateways"], dueAtMs }, async (gateway, signal) => {
+        const key = (await gateway.auctionProofs.getAuctionProof(request, { signal })).proof?.release?.key ?? new Uint8Array();
+        return { ...(await openAuctionBid(chain, bid, key)), auctionKey: encodeHex(key) };
+      });
+      const inclusion = await this.checkInclusion({ round: bid.round, bidHash: bid.hash }, { ...bound, auction: name, includeDenials: true });
+      return { ...opened, inclusion };
+    });
+  }
+
+  /**
    * Waits until the round has closed. A receipt together with a proof of absence shows that the gateways dropped an acknowledged bid.
    * After a recovery of the gateways, a round that may lack acknowledged bids is refused unless `acceptIncomplete` is set.
+   * The closing round of an auction is never refused: its bids count if they match an anchor, whatever `root.mayBeIncomplete` says.
    */
-  async checkInclusion(subject: Pick<Receipt, "round" | "bidHash">, options?: CheckOptions): Promise<Inclusion> {
+  async checkInclusion(subject: InclusionSubject, options?: CheckOptions & AuctionOptions): Promise<Inclusion> {
     const inclusion = await this.#fetchInclusion(subject, { ...options, assumeSortedLeaves: false });
     return options?.includeDenials ? inclusion : omitDenials(inclusion);
   }
 
   /** Gives the gateways the `anchor` of a saved inclusion proof, which makes a round anchored again whose anchor the network has lost. */
-  async submitAnchor(anchor: Anchor, options?: CallOptions): Promise<void> {
-    const request = { anchor: readAnchor(anchor) };
+  async submitAnchor(anchor: Anchor, options?: AuctionOptions): Promise<void> {
+    const request = { anchor: readAnchor(anchor), auction: options?.auction };
     await this.#run(options, (scope) => this.#nodes.call(scope, { roles: ["gateways"] }, (gateway, signal) => gateway.proofs.submitAnchor(request, { signal })));
   }
 
-  async #fetchInclusion(subject: Pick<Receipt, "round" | "bidHash">, options: CheckOptions & { assumeSortedLeaves: boolean }): Promise<Inclusion> {
-    const { round } = subject;
+  async #fetchInclusion(subject: InclusionSubject, options: CheckOptions & AuctionOptions & { assumeSortedLeaves: boolean }): Promise<Inclusion> {
+    const { round, auctionIdentity, epoch = 0 } = subject;
+    const auction = options.auction ?? (auctionIdentity === undefined ? undefined : epoch);
     const bidHash = decodeHex("bidHash", subject.bidHash, HASH_SIZE);
     const dueAtMs = this.#genesis.getTriggerTimeMs(round);
-    const headers = options?.acceptIncomplete ? ACCEPT_INCOMPLETE_HEADERS : undefined;
+    const headers = options?.acceptIncomplete || auction !== undefined ? ACCEPT_INCOMPLETE_HEADERS : undefined;
     const fetchInclusion = async (scope: Scope) => {
+      const chain = await this.#auctions.selectChain(scope, auction);
+      if (auctionIdentity !== undefined && auctionIdentity !== chain.auction?.identity) throw new VerificationError(`auction ${auction} of this market has another identity`);
       const entry = await this.#schedule.waitEntry(scope, round);
       return this.#nodes.inclusionPolls.run(scope, round, (poll, extraHedgeDelayMs) => this.#nodes.call(poll, { roles: ["gateways"], dueAtMs, extraHedgeDelayMs }, async (gateway, signal) => {
-        const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash, includeAnchorStatus: true }, { signal, headers });
-        const inclusion = await this.#nodes.verifyAnswer(gateway, signal, () => verifyInclusion(this.#nodes.chain, round, encodeHex(bidHash), answer));
+        const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash, includeAnchorStatus: true, auction: chain.auction?.name }, { signal, headers });
+        const inclusion = await this.#nodes.verifyAnswer(gateway, signal, () => verifyInclusion(chain, round, encodeHex(bidHash), answer));
         await this.#nodes.requireCurrentGateway(gateway, signal, inclusion.root.gateway);
         if (inclusion.root.mayBeIncomplete && !headers) throw new VerificationError(`round ${round} is marked as incomplete, but acceptIncomplete is not set`);
-        const anchors = await reconcileAnchor(this.#nodes, signal, entry, inclusion.root, answer);
+        const anchors = await reconcileAnchor(this.#nodes, chain, signal, entry, inclusion.root, answer);
         const schedule = encodeScheduleRecords(this.#nodes.chain, entry);
-        return { ...inclusion, bidHash: encodeHex(bidHash), anchored: anchors.anchor !== undefined, anchorStatus: getAnchorStatus(anchors), ...anchors, schedule };
+        return { ...(chain.auction && { auctionIdentity: chain.auction.identity }), ...inclusion, bidHash: encodeHex(bidHash), anchored: anchors.anchor !== undefined, anchorStatus: getAnchorStatus(anchors), ...anchors, schedule };
       }));
     };
-    const fetchProof = async (scope: Scope) => this.#absences.addBidHashes(scope, await fetchInclusion(scope));
+    const fetchProof = async (scope: Scope) =>
+      this.#absences.addBidHashes(scope, await fetchInclusion(scope), (await this.#auctions.selectChain(scope, auction)).auction?.name);
     return this.#run<Inclusion>(options, options.assumeSortedLeaves ? fetchInclusion : fetchProof, dueAtMs).catch((error: unknown) => {
       throw hasCode(error, Code.FailedPrecondition) ? new RefusalError("expired", error.rawMessage) : error;
     });

@@ -13,6 +13,7 @@ type G2 = typeof bls.G2.Point.BASE;
 
 /** The RFC 9380 domain separation tags. The first is that of drand's scheme pedersen-bls-unchained. */
 const ROUND_TAG = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_NUL_";
+const AUCTION_TAG = "TUVALO_AUCTION_V1_BLS12381G2_XMD:SHA-256_SSWU_RO_";
 const RELEASE_TAG = "TUVALO_RELEASE_V1_BLS12381G2_XMD:SHA-256_SSWU_RO_";
 
 /** The library's decoder checks the encoding, the curve and the subgroup, but accepts the identity. */
@@ -38,6 +39,14 @@ function parseSignature(name: string, encoded: Uint8Array): G2 {
 
 function hashRound(round: number): G2 {
   return bls.longSignatures.hash(sha256(encodeUint64(round)), ROUND_TAG);
+}
+
+function hashAuction(identity: Uint8Array): G2 {
+  return bls.longSignatures.hash(identity, AUCTION_TAG);
+}
+
+export function isAuctionKey(publicKey: Uint8Array, identity: Uint8Array, key: Uint8Array): boolean {
+  return bls.longSignatures.verify(parseSignature("auction key", key), hashAuction(identity), parsePublicKey(publicKey));
 }
 
 /**
@@ -107,13 +116,13 @@ export function decapsulate(point: Uint8Array, roundKey: Uint8Array): Uint8Array
   }
 }
 
-/** Makes Boneh-Franklin encapsulations for one round. It holds no secret. */
+/** Makes Boneh-Franklin encapsulations for one round or auction. It holds no secret. */
 export class Encapsulator {
   readonly #table: GT[];
 
-  /** Computes the one pairing that all encapsulations for `round` share. */
-  constructor(publicKey: Uint8Array, round: number) {
-    this.#table = buildCombTable(bls.pairing(parsePublicKey(publicKey), hashRound(round)));
+  /** Computes the one pairing that all encapsulations for `target` share. It is a round, or an auction's identity. */
+  constructor(publicKey: Uint8Array, target: number | Uint8Array) {
+    this.#table = buildCombTable(bls.pairing(parsePublicKey(publicKey), typeof target === "number" ? hashRound(target) : hashAuction(target)));
   }
 
   /** Only test vectors pass `scalar`. */

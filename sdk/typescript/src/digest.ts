@@ -52,9 +52,12 @@ export class Digest {
     return this;
   }
 
+  addVariable(field: Uint8Array): this {
+    return this.addUint64(field.length).addFixed(field, field.length);
+  }
+
   addText(text: string): this {
-    const bytes = encodeText(text);
-    return this.addUint64(bytes.length).addFixed(bytes, bytes.length);
+    return this.addVariable(encodeText(text));
   }
 
   sum(): Bytes {

@@ -1,6 +1,6 @@
 import type { SealedBid } from "./sealed.js";
 
-/** Why a request was refused. Only `not_enrolled`, `unscheduled` and `rate_limited` can change with time. */
+/** Why a request was refused. Only `not_enrolled`, `unscheduled`, `rate_limited`, `unknown_auction` and `auction_halted` can change with time. */
 export type RefusalReason =
   | "malformed"
   | "oversized"
@@ -15,6 +15,9 @@ export type RefusalReason =
   | "round_share_used"
   | "market_retiring"
   | "expired"
+  | "unknown_auction"
+  | "auction_halted"
+  | "auction_cancelled"
   | "unspecified";
 
 /** The limit behind a `rate_limited` refusal. */

@@ -4,6 +4,7 @@ import { needsBidHashes } from "./absence.js";
 import { getAnchorStatus, verifyAnchor, verifyDenials, verifyLostAnchor } from "./anchor.js";
 import { type OpenedBid, openBid, parseBid } from "./bid.js";
 import type { Chain, ScheduleEntry } from "./chain.js";
+import { encodeHex } from "./digest.js";
 import { VerificationError } from "./errors.js";
 import { GetInclusionResponseSchema, ReceiptSchema } from "./generated/tuvalo/v1/gateway_pb.js";
 import { AnchorSchema, EndorsedEpochSchema, ReleaseSchema, RosterChangeSchema, SignedAssignmentSchema, VoteSchema } from "./generated/tuvalo/v1/network_pb.js";
@@ -42,10 +43,11 @@ export function readSavedReceipt(saved: string | object): SavedReceipt {
   }
   const { receipt, ...surroundings } = holder;
   // Nobody signs the client ID of `tuvalo bid stream`.
-  const { triggerTime, clientId: _clientId, ...fields } = readFields(receipt);
+  const { triggerTime, clientId: _clientId, auctionIdentity, ...fields } = readFields(receipt);
   const missing = REQUIRED_FIELDS.find((name) => !(name in fields));
   if (missing) throw new TypeError(`the value is not a receipt: it has no field ${missing}`);
-  return { receipt: decodeReceipt(readMessage(ReceiptSchema, fields)), triggerTime, surroundings };
+  const named = auctionIdentity === undefined ? {} : { auctionIdentity: encodeHex(readBytes("auctionIdentity", auctionIdentity)) };
+  return { receipt: { ...named, ...decodeReceipt(readMessage(ReceiptSchema, fields)) }, triggerTime, surroundings };
 }
 
 /**
@@ -68,7 +70,8 @@ export async function verifySurroundings(chain: Chain, { receipt, triggerTime, s
   const { round, epoch, bidId, bidHash } = receipt;
   checkTriggerTime(chain, round, triggerTime);
   // Nobody signs the two round numbers of a lookup.
-  const { closedRound: _closed, expiredRound: _expired, inclusion, sealed, release, ...flat } = surroundings;
+  const { closedRound: _closed, expiredRound: _expired, inclusion, sealed, release, auction, ...flat } = surroundings;
+  if (auction !== undefined) throw new TypeError('field "auction" is not checked by this SDK; use "tuvalo verify"');
   const { root, leaves, bidHashes, anchor, denials, lostAnchor, schedule, ...claims } = flat;
   const flatInclusion = readFields({ root, leaves, bidHashes, anchor, denials, lostAnchor, schedule });
   const hasFlatInclusion = Object.keys(flatInclusion).length > 0;
@@ -78,7 +81,7 @@ export async function verifySurroundings(chain: Chain, { receipt, triggerTime, s
   if (proven?.isUnprovenAbsence && !assumeSortedLeaves) {
     throw new VerificationError(`round ${round}: an absence is unproven without bidHashes, which show that the leaves are sorted; save the proof again, or set assumeSortedLeaves`);
   }
-  const shown = new Map<string, unknown>(Object.entries({ round, epoch, bidId, bidHash, ...proven?.conclusions }));
+  const shown = new Map<string, unknown>(Object.entries({ round, epoch, bidId, bidHash, auctionIdentity: chain.auction?.identity, ...proven?.conclusions }));
   const bid = sealed === undefined ? undefined : await parseBid(readBytes("sealed", sealed));
   if (bid && bid.hash !== bidHash) throw new VerificationError(`the sealed bid has the hash ${bid.hash}, but the receipt states ${bidHash}`);
   if (release !== undefined) {
@@ -101,8 +104,9 @@ export function readAnchor(saved: unknown) {
   return readMessage(AnchorSchema, { bidSet, signatures });
 }
 
-async function verifySavedInclusion(expectedChain: Chain, { round, bidHash }: Receipt, saved: unknown) {
-  const { anchor, denials, lostAnchor, schedule, bidHashes, bidHash: namedHash = bidHash, ...response } = readFields(saved);
+async function verifySavedInclusion(expectedChain: Chain, { round, bidHash, auctionIdentity }: Receipt, saved: unknown) {
+  const { anchor, denials, lostAnchor, schedule, bidHashes, bidHash: namedHash = bidHash, auctionIdentity: namedIdentity = auctionIdentity, ...response } = readFields(saved);
+  if (namedIdentity !== auctionIdentity) throw new VerificationError("the inclusion proof and the receipt name different auctions");
   if (String(namedHash).toLowerCase() !== bidHash) throw new VerificationError(`the inclusion proof is not for bid hash ${bidHash}`);
   if (schedule === undefined) throw new TypeError("the inclusion proof has no schedule records");
   const { rosterChanges = [], epoch, assignment, ...otherRecords } = readFields(schedule);

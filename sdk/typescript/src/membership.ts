@@ -13,6 +13,7 @@ const HASHES_PER_QUERY = 256;
 const HASH_FETCH_TIMEOUT_MS = 4000;
 
 interface PendingRound {
+  auction: string | undefined;
   bidCount: number;
   /** Ends with the round's last query. */
   scope: Scope;
@@ -21,25 +22,26 @@ interface PendingRound {
 }
 
 export class MembershipChecker {
-  readonly #rounds = new Map<number, PendingRound>();
+  readonly #rounds = new Map<string, PendingRound>();
   /** The functions that start the waiting queries, in the order of their arrival. */
   readonly #queue = new Set<() => void>();
   #activeCount = 0;
 
   constructor(
     private readonly nodes: NodePool,
-    private readonly fetchInclusion: (scope: Scope, bid: SealedBid) => Promise<MerkleProof>,
+    private readonly fetchInclusion: (scope: Scope, bid: SealedBid, auction?: string) => Promise<MerkleProof>,
   ) {}
 
   /** Waits until the round of `bid` has closed. The queries have only its hash. A marked round proves no absence. */
-  async isIncluded(scope: Scope, bid: SealedBid): Promise<boolean> {
-    const round = this.#rounds.get(bid.round) ?? { bidCount: 0, scope: new Scope() };
-    this.#rounds.set(bid.round, round);
+  async isIncluded(scope: Scope, bid: SealedBid, auction?: string): Promise<boolean> {
+    const key = `${bid.round} ${auction ?? ""}`;
+    const round = this.#rounds.get(key) ?? { auction, bidCount: 0, scope: new Scope() };
+    this.#rounds.set(key, round);
     round.bidCount++;
     try {
       return await this.#runInTurn(scope, () => this.#queryRound(scope, bid, round));
     } finally {
-      if (--round.bidCount === 0 && this.#rounds.delete(bid.round)) round.scope.end();
+      if (--round.bidCount === 0 && this.#rounds.delete(key)) round.scope.end();
     }
   }
 
@@ -73,13 +75,13 @@ export class MembershipChecker {
       const hashes = await round.hashes;
       if (hashes) return hashes.has(bid.hash);
     }
-    const { included, root } = await this.fetchInclusion(scope, bid);
+    const { included, root } = await this.fetchInclusion(scope, bid, round.auction);
     if (root.mayBeIncomplete) {
       if (included) return true;
       throw new Error(`round ${bid.round} is marked as incomplete and lacks the bid, but may have opened with it before a recovery`);
     }
     if (round.bidCount > Math.max(MAX_ACTIVE_QUERIES, root.bidCount / HASHES_PER_QUERY)) {
-      round.hashes ??= round.scope.setTimeout(HASH_FETCH_TIMEOUT_MS).run((query) => fetchBidHashes(this.nodes, query, root)).then((hashes) => new Set(hashes)).catch(() => undefined);
+      round.hashes ??= round.scope.setTimeout(HASH_FETCH_TIMEOUT_MS).run((query) => fetchBidHashes(this.nodes, query, root, round.auction)).then((hashes) => new Set(hashes)).catch(() => undefined);
     }
     return included;
   }

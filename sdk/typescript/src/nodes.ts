@@ -7,6 +7,8 @@ import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
 import { UnknownRosterError, VerificationError } from "./errors.js";
 import { AnchorService } from "./generated/tuvalo/v1/anchor_pb.js";
+import { AuctionService } from "./generated/tuvalo/v1/auction_pb.js";
+import { AuctionProofService } from "./generated/tuvalo/v1/auction_proof_pb.js";
 import { BidService, ProofService } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Member } from "./generated/tuvalo/v1/network_pb.js";
 import { NodeService, RoundService, ScheduleService } from "./generated/tuvalo/v1/node_pb.js";
@@ -54,6 +56,8 @@ export interface Endpoint {
   bids: Client<typeof BidService>;
   proofs: Client<typeof ProofService>;
   anchors: Client<typeof AnchorService>;
+  auctions: Client<typeof AuctionService>;
+  auctionProofs: Client<typeof AuctionProofService>;
   /** A fixed random rank, so that clients spread over the nodes while each keeps to one warm connection. */
   rank: number;
   /** The sequence number of the node's last failure, or 0 while it is healthy. */
@@ -154,7 +158,8 @@ export class NodePool {
       const [node, schedule] = [createClient(NodeService, transport), createClient(ScheduleService, transport)];
       const [rounds, bids] = [createClient(RoundService, transport), createClient(BidService, transport)];
       const [proofs, anchors] = [createClient(ProofService, transport), createClient(AnchorService, transport)];
-      endpoint = { name, url, node, schedule, rounds, bids, proofs, anchors, rank: Math.random(), lastFailure: 0 };
+      const [auctions, auctionProofs] = [createClient(AuctionService, transport), createClient(AuctionProofService, transport)];
+      endpoint = { name, url, node, schedule, rounds, bids, proofs, anchors, auctions, auctionProofs, rank: Math.random(), lastFailure: 0 };
       this.#endpoints.set(url, endpoint);
     }
     return endpoint;

@@ -30,6 +30,8 @@ export interface GatewaySignature {
 
 /** A gateway's statement that a bid is stored durably and will be in its round. */
 export interface Receipt extends GatewaySignature {
+  /** Set for the bid of an auction. `round` is then a closing round, and `epoch` is the auction's number. */
+  auctionIdentity?: string;
   round: number;
   epoch: number;
   trader: string;
@@ -60,6 +62,8 @@ export type AnchorStatus = "anchored" | "unanchored" | "undecided";
 
 /** A verified proof that a bid is, or is not, in a closed round. `tuvalo verify` checks its JSON offline. */
 export interface Inclusion extends MerkleProof {
+  /** Set if the round is a closing round of an auction. */
+  auctionIdentity?: string;
   bidHash: string;
   /** True if `anchor` shows that the round's bids were fixed before its trigger time. */
   anchored: boolean;
@@ -132,8 +136,9 @@ function computeTimeHash(chain: Chain, bidHash: string, receivedAt: string): str
 }
 
 /** The result is unverified. */
-export function decodeReceipt(message: wire.Receipt): Receipt {
+export function decodeReceipt(message: wire.Receipt, auction?: Chain["auction"]): Receipt {
   return {
+    ...(auction && { auctionIdentity: auction.identity }),
     round: Number(message.round),
     epoch: Number(message.epoch),
     trader: encodeHex(message.trader),
@@ -147,6 +152,9 @@ export function decodeReceipt(message: wire.Receipt): Receipt {
 
 export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<void> {
   chain.getRoster(receipt.rosterVersion); // An unknown roster may be what creates the market.
+  if (receipt.auctionIdentity?.toLowerCase() !== chain.auction?.identity) {
+    throw new VerificationError(`receipt for bid ${receipt.bidId}: it names another auction than number ${receipt.epoch}`);
+  }
   const statement = chain.startMarketDigest("tuvalo/receipt/v1");
   try {
     statement.addUint64(chain.genesis.checkRound(receipt.round)).addUint64(receipt.epoch);

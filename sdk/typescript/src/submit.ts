@@ -1,5 +1,6 @@
 // Submission. A bid is sent at once while few requests are in flight, and otherwise joins the next request. There is no batching timer.
 import { ConnectError } from "@connectrpc/connect";
+import type { Chain } from "./chain.js";
 import { pollUntilAborted, Scope } from "./deadline.js";
 import { createExposureError, deliveries, isExposed, isUnsent } from "./due-rounds.js";
 import { hasCause, HttpStatusError, type Limit, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
@@ -41,6 +42,8 @@ export function isFinal(refusal: RefusalError): boolean {
 
 interface Submission {
   bid: SealedBid;
+  /** Selects the auction of `bid`, if it has one. */
+  chain: Chain;
   /** Ends once the caller has its outcome. */
   scope: Scope;
   resolve: (receipt: Receipt) => void;
@@ -100,10 +103,10 @@ export class Submitter {
     readonly sendMarginMs = DEFAULT_SEND_MARGIN_MS,
   ) {}
 
-  submit(scope: Scope, bid: SealedBid): Promise<Receipt> {
+  submit(scope: Scope, bid: SealedBid, chain = this.nodes.chain): Promise<Receipt> {
     return new Promise((resolve, reject) => {
       if (this.#queue.size >= MAX_QUEUED_BIDS) throw new RefusalError("rate_limited", `${MAX_QUEUED_BIDS} bids are waiting in this client`);
-      const submission: Submission = { bid, scope, resolve, reject, unansweredCount: 0 };
+      const submission: Submission = { bid, chain, scope, resolve, reject, unansweredCount: 0 };
       scope.signal.addEventListener("abort", () => {
         this.#queue.delete(submission);
         reject(submission.unansweredCount > 0 ? new UnknownOutcomeError(bid, scope.signal.reason) : scope.signal.reason);
@@ -194,12 +197,12 @@ export class Submitter {
     const startMs = performance.now();
     const response = await this.#uploadBids(gateway, signal, sent, waiting);
     if (!response) return this.#sendRequest(gateway, signal, waiting);
-    const { verdicts, incompleteRounds } = response;
+    const { verdicts, incompleteRounds, incompleteAuctionVerdicts } = response;
     const latencyMs = performance.now() - startMs;
     this.#meanLatencyMs += (latencyMs - this.#meanLatencyMs) / 16;
     this.highLatencyMs ||= latencyMs;
     this.highLatencyMs += (latencyMs - this.highLatencyMs) / (latencyMs > this.highLatencyMs ? 4 : 16);
-    this.#warnOfIncompleteRound(incompleteRounds[0]);
+    this.#warnOfIncompleteRound(incompleteRounds[0] ?? sent[incompleteAuctionVerdicts[0]]?.bid.round);
     const checkSigner = (signer: string) => this.nodes.requireCurrentGateway(gateway, signal, signer);
     // verifyAnswer may repeat its function, and a refusal must be counted only once.
     for (const [index, submission] of sent.entries()) this.#deliverRefusal(submission, verdicts[index], waiting);
@@ -245,7 +248,7 @@ export class Submitter {
     }
   }
 
-  #warnOfIncompleteRound(round: bigint | undefined): void {
+  #warnOfIncompleteRound(round: bigint | number | undefined): void {
     if (round === undefined || performance.now() - this.#warnedAtMs < WARNING_INTERVAL_MS) return;
     this.#warnedAtMs = performance.now();
     console.warn(
@@ -264,13 +267,13 @@ export class Submitter {
   }
 
   async #deliverReceipt(submission: Submission, { outcome }: Verdict, waiting: Set<Submission>, checkSigner: (signer: string) => Promise<void>): Promise<void> {
-    const { bid } = submission;
+    const { bid, chain } = submission;
     if (!waiting.has(submission) || outcome.case === "refusal") return;
-    const receipt = outcome.value && decodeReceipt(outcome.value);
+    const receipt = outcome.value && decodeReceipt(outcome.value, chain.auction);
     if (receipt?.bidHash !== bid.hash || receipt.bidId !== bid.id || receipt.trader !== bid.trader || receipt.round !== bid.round || receipt.epoch !== bid.epoch) {
       throw new VerificationError(`the verdict on bid ${bid.id} has no receipt for that bid`);
     }
-    await verifyReceipt(this.nodes.chain, receipt);
+    await verifyReceipt(chain, receipt);
     await checkSigner(receipt.gateway);
     submission.resolve(receipt);
     waiting.delete(submission);

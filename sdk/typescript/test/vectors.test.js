@@ -47,7 +47,7 @@ test("a bid opens as in the Go code", async () => {
 
 test("a bid with a wrong length or version does not parse", async () => {
   const bytes = decodeHex(bids.valid[0].sealed);
-  for (const malformed of [new Uint8Array(), bytes.slice(0, -1), bytes.with(0, 2), new Uint8Array(32768 + 207).with(0, 1)]) {
+  for (const malformed of [new Uint8Array(), bytes.slice(0, -1), bytes.with(0, 3), new Uint8Array(32768 + 207).with(0, 1)]) {
     await assert.rejects(parseBid(malformed), { reason: "malformed" });
   }
 });
