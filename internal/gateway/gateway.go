@@ -219,7 +219,7 @@ func (g *gateway) registerAPI() {
 	api.Register(g.runtime, api.Config{
 		Follower: g.follower, Releaser: g.releaser, Group: g.group, Log: g.log, Trees: g.trees, Admitter: g.admitter, Opener: g.opener,
 		Anchors: g.anchors, Proofs: g.newProofSource(), Barrier: g.barrier, GetRegistryTime: g.clock.GetTime,
-		Auctions: g.catalog, AuctionLog: g.auctions,
+		Auctions: g.catalog, AuctionLog: g.auctions, GetReleasedLock: g.lockReleaser.GetReleasedThrough,
 	})
 	api.RegisterAuctionProofs(g.runtime, g.locks, g.newLockProofSource())
 	if !g.runtime.Config.Gateway.ServeDrand {

@@ -28,6 +28,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Config holds the parts of a gateway. Register gives each handler only those that it uses.
@@ -43,6 +44,8 @@ type Config struct {
 	Barrier    *consistency.Barrier
 	Auctions   *auctions.Catalog
 	AuctionLog *auctionlog.Log
+	// GetReleasedLock returns the lock number through which the keys of auctions are released.
+	GetReleasedLock func() network.Round
 	// Proofs serves only final proofs.
 	Proofs consistency.ProofSource
 	// GetRegistryTime decides the expiry of tokens and credentials, because this gateway's clock may be wrong.
@@ -119,5 +122,6 @@ func Register(runtime *node.Runtime, config Config) {
 	livepage.Register(public, livepage.Config{
 		GetStatus: runtime.GetStatus, Schedule: follower.GetConfirmedSchedule(), Releases: config.Releaser, History: publicHistory{bids, proofs},
 		IsConnected: runtime.Mesh.IsConnected, ExplainRefusals: func() string { return explainRefusals(config.Group.GetStatus()) },
+		Auctions: config.AuctionLog, GetReleasedLock: config.GetReleasedLock,
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -36,8 +37,8 @@ func (h publicHistory) WaitRoot(ctx context.Context, round network.Round) (proof
 	return new(convert.Reader).ReadBidRoot(response.Msg.GetRoot()), nil
 }
 
-func (h publicHistory) WaitInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (proof.Inclusion, error) {
-	request := &tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:], IncludeAnchorStatus: true}
+func (h publicHistory) WaitInclusion(ctx context.Context, auctionName string, round network.Round, bidHash network.Hash) (proof.Inclusion, error) {
+	request := &tuvalov1.GetInclusionRequest{Auction: auctionName, Round: uint64(round), BidHash: bidHash[:], IncludeAnchorStatus: true}
 	response, err := h.bids.GetInclusion(ctx, connect.NewRequest(request))
 	if err != nil {
 		return proof.Inclusion{}, err
@@ -46,13 +47,22 @@ func (h publicHistory) WaitInclusion(ctx context.Context, round network.Round, b
 }
 
 // FindBid is LookupBid for a viewer, who shows a receipt instead of the trader's signature.
-func (h publicHistory) FindBid(ctx context.Context, receipt *proof.Receipt) (isStored, mayBeIncomplete bool, err error) {
-	err = h.bids.barrier.ConfirmDecision(ctx, func() error {
-		lookup, err := h.bids.log.LookupName(ctx, segment.BidName{Trader: receipt.Trader, ID: receipt.BidID, PreferredRound: receipt.Round})
+func (h publicHistory) FindBid(ctx context.Context, auctionName string, receipt *proof.Receipt) (isStored, mayBeIncomplete bool, err error) {
+	scope, err := h.bids.findLookupScope(ctx, auctionName)
+	if err != nil {
+		return false, false, err
+	}
+	err = h.bids.barrier.ConfirmDecision(ctx, func() (err error) {
+		var lookup bidlog.Lookup
+		if auctionName != "" {
+			lookup, err = scope.lookupBid(ctx, receipt.Trader, receipt.BidID)
+		} else {
+			lookup, err = h.bids.log.LookupName(ctx, segment.BidName{Trader: receipt.Trader, ID: receipt.BidID, PreferredRound: receipt.Round})
+		}
 		isStored = lookup.Found && lookup.Record.Hash == receipt.BidHash
 		return err
 	})
-	return isStored, h.bids.barrier.GetIncompleteRounds().Contains(receipt.Round), err
+	return isStored, h.bids.barrier.GetIncompleteRounds().Contains(scope.getSetKey(receipt.Round)), err
 }
 
 func explainRefusals(status replication.Status) string {

@@ -61,6 +61,7 @@ func Register(mux *http.ServeMux, config Config) {
 	handle("GET /live/state.json", s.serveSnapshot)
 	handle("GET /live/rounds/{round}", s.serveLookup(s.describeRound))
 	handle("GET /live/rounds/{round}/proof.json", s.serveLookup(s.exportProof))
+	handle("GET /live/auction", s.serveLookup(s.lookUpAuction))
 	handle("POST /live/receipt", s.serveLookup(s.checkReceipts))
 }
 

@@ -28,9 +28,10 @@ const (
 type History interface {
 	WaitProof(context.Context, network.Round) (*proof.Proof, error)
 	WaitRoot(context.Context, network.Round) (proof.BidRoot, error)
-	WaitInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (proof.Inclusion, error)
+	// auctionName is empty unless round is a closing round of that auction.
+	WaitInclusion(ctx context.Context, auctionName string, round network.Round, bidHash network.Hash) (proof.Inclusion, error)
 	// FindBid reports whether the bid of a verified receipt is stored now, and whether its round is marked as incomplete.
-	FindBid(context.Context, *proof.Receipt) (isStored, mayBeIncomplete bool, err error)
+	FindBid(ctx context.Context, auctionName string, receipt *proof.Receipt) (isStored, mayBeIncomplete bool, err error)
 }
 
 // requestError is the viewer's mistake. Any other error is worth a retry.
@@ -45,6 +46,8 @@ const (
 	stateExpired  = "expired"
 	// stateMissing is that of a bid that is not stored, in a round that has not opened.
 	stateMissing = "missing"
+	// stateCancelled is that of a bid whose auction never opens.
+	stateCancelled = "cancelled"
 )
 
 var (

@@ -21,8 +21,8 @@ type testHistory struct {
 	gateway *testGateway
 }
 
-func (h testHistory) FindBid(_ context.Context, receipt *proof.Receipt) (isStored, mayBeIncomplete bool, err error) {
-	return receipt.Round == 7, false, h.gateway.probeRegistry()
+func (h testHistory) FindBid(_ context.Context, auctionName string, receipt *proof.Receipt) (isStored, mayBeIncomplete bool, err error) {
+	return receipt.Round == 7 || auctionName == "tender", false, h.gateway.probeRegistry()
 }
 
 func (g *testGateway) signReceiptLine(t *testing.T, round network.Round, rosterVersion uint64) string {

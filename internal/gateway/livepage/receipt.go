@@ -18,6 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -28,6 +29,7 @@ const maxReceiptCount = maxLookupsPerSecond / 2
 type receiptVerdict struct {
 	IsDue           bool               `json:"due"`
 	Round           network.Round      `json:"round"`
+	Auction         string             `json:"auction,omitempty"`
 	BidID           bid.ID             `json:"bid_id"`
 	State           string             `json:"state"`
 	MayBeIncomplete bool               `json:"may_be_incomplete"`
@@ -156,8 +158,18 @@ func describeMarket(chain *network.Chain) string {
 
 func (s *server) findVerdict(ctx context.Context, receipt *proof.Receipt) (receiptVerdict, error) {
 	verdict := receiptVerdict{Round: receipt.Round, BidID: receipt.BidID, State: statePending, IsDue: s.isDue(receipt.Round)}
+	if identity := receipt.AuctionIdentity; identity != (network.Hash{}) {
+		found, err := s.findAuction(ctx, identity.String(), func(state *auction.State) *auction.Auction { return state.FindIdentity(identity) })
+		if err != nil {
+			return verdict, err
+		}
+		if verdict.Auction = found.Name; found.Status == auction.StatusCancelled {
+			verdict.State = stateCancelled
+			return verdict, nil
+		}
+	}
 	if uint64(receipt.Round) > s.GetStatus().GetReleasedRound() {
-		isStored, mayBeIncomplete, err := s.History.FindBid(ctx, receipt)
+		isStored, mayBeIncomplete, err := s.History.FindBid(ctx, verdict.Auction, receipt)
 		if err != nil {
 			return verdict, fmt.Errorf("the receipt is valid, but its bid cannot be looked up yet: %s", s.explainDelay())
 		}
@@ -166,7 +178,7 @@ func (s *server) findVerdict(ctx context.Context, receipt *proof.Receipt) (recei
 		}
 		return verdict, nil
 	}
-	inclusion, err := s.History.WaitInclusion(ctx, receipt.Round, receipt.BidHash)
+	inclusion, err := s.History.WaitInclusion(ctx, verdict.Auction, receipt.Round, receipt.BidHash)
 	switch {
 	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
 		verdict.State = stateExpired

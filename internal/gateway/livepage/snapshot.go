@@ -40,7 +40,10 @@ type Config struct {
 	Schedule    Schedule
 	Releases    Releases
 	History     History
+	Auctions    Auctions
 	IsConnected func(network.Identity) bool
+	// GetReleasedLock returns the lock number through which the keys of auctions are released.
+	GetReleasedLock func() network.Round
 	// ExplainRefusals says why the bid log takes no bid, or returns "".
 	ExplainRefusals func() string
 }
@@ -70,7 +73,8 @@ type snapshot struct {
 	CutoffMarginMillis uint32                 `json:"cutoff_margin_ms"`
 	NeededMarginMillis uint32                 `json:"needed_margin_ms"`
 	// Markets is empty in a network without named markets.
-	Markets []marketLink `json:"markets,omitempty"`
+	Markets  []marketLink   `json:"markets,omitempty"`
+	Auctions []auctionState `json:"auctions,omitempty"`
 }
 
 // marketLink leads to the page of one market's first gateway. Gateways of different markets know nothing else of each other.
@@ -126,7 +130,7 @@ func (s *server) buildSnapshot() snapshot {
 		Keypers:  listKeypers(committee, reports), Rounds: s.listRounds(reports), Epochs: s.listEpochs(current),
 		DKG: status.GetDkg(), DKGKeyperCount: len(chain.GetLatestRoster().Keypers),
 		Anchors: status.GetAnchors(), CutoffMarginMillis: status.GetCutoffMarginMs(), NeededMarginMillis: status.GetNeededMarginMs(),
-		Markets: listMarkets(chain),
+		Markets: listMarkets(chain), Auctions: s.listNewestAuctions(chain.MarketID),
 	}
 	state.Committee.NeededCount = committee.Threshold
 	if status.SpareKeyperCount != nil {

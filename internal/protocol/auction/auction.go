@@ -160,7 +160,7 @@ func (a *Auction) checkPermission(due network.Round, action Action) error {
 	if due >= a.GetClosingRound() {
 		allowed, phase = a.Terms.AfterClose, "after"
 	}
-	if requiredPermissions[action]&^allowed != 0 {
+	if !allowed.Allows(action) {
 		return fmt.Errorf("%w: they do not allow this %s the close at round %d", ErrAgainstTerms, phase, a.GetClosingRound())
 	}
 	return nil

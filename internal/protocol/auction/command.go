@@ -61,6 +61,9 @@ const (
 
 var requiredPermissions = map[Action]Permissions{ActionPostpone: MayPostpone, ActionHalt: MayHalt, ActionCancel: MayCancel}
 
+// Allows reports whether the set has the permission that action needs, if it needs one.
+func (p Permissions) Allows(action Action) bool { return requiredPermissions[action]&^p == 0 }
+
 // Terms bound what the exchange can do with an auction.
 type Terms struct {
 	EarliestRound, LatestRound network.Round

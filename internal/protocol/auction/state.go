@@ -48,6 +48,9 @@ func (s *State) GetCommittee() *network.Roster { return s.keyring.committee }
 // GetAuction returns nil if no auction has number.
 func (s *State) GetAuction(number Number) *Auction { return getNumbered(s.auctions, uint64(number)) }
 
+// GetLastNumber returns the number of the newest auction, or 0.
+func (s *State) GetLastNumber() Number { return Number(len(s.auctions)) }
+
 // GetLock returns nil if no lock has number.
 func (s *State) GetLock(number LockNumber) *Lock { return getNumbered(s.locks, uint64(number)) }
 

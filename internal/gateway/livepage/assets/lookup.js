@@ -1,10 +1,11 @@
-// Looks up the round that the page's address names, and checks a pasted receipt.
+// Looks up the round or the auction that the page's address names, and checks a pasted receipt.
 // An answer is shown only while its question is the current one.
 import { fetchJson } from "./request.js";
 import { formatCount, formatSentence, getElement, setText } from "./text.js";
 
 const REQUEST_TIMEOUT_MS = 5000;
 const RETRY_DELAY_MS = 2000;
+const CHANGING_STATUSES = new Set(["scheduled", "halted", "locked"]);
 
 const formatInstant = (text) => `${new Date(text).toISOString().replace("T", " ").slice(0, -1)} UTC`;
 
@@ -61,7 +62,8 @@ class Lookup {
       if (attemptCount === 0) this.message.closest("section").scrollIntoView({ block: "nearest" });
       const retryAt = performance.now() + RETRY_DELAY_MS;
       const pendingRounds = answers.filter(({ state }) => state === "pending").map(({ round }) => round);
-      const needsRetry = isRetryable || answers.some(({ state, anchor_status: anchorStatus }) => state === "missing" || anchorStatus === "undecided");
+      const mayChange = ({ state, status, anchor_status: anchorStatus }) => state === "missing" || anchorStatus === "undecided" || CHANGING_STATUSES.has(status);
+      const needsRetry = isRetryable || answers.some(mayChange);
       if (needsRetry) await waitForSnapshot(signal, () => performance.now() >= retryAt);
       else if (pendingRounds.length > 0) await waitForSnapshot(signal, (state) => state.released_round >= Math.min(...pendingRounds));
       else return;
@@ -98,14 +100,40 @@ function drawRound(round) {
   return "";
 }
 
-function describeVerdict({ bid_id: bidId, round, state, due, anchor_status: anchorStatus, may_be_incomplete: mayBeIncomplete }) {
-  const name = `round ${formatCount(round)}`;
+function drawAuction(auction) {
+  const opening = formatInstant(auction.opening_time);
+  const describeActions = (actions) => (actions.length > 0 ? `The exchange may ${actions.join(", ")}` : "No change is allowed");
+  const earlierCloses = auction.closing_times.length > 1 ? `; bids for the ${auction.closing_times.length - 1} earlier closing time(s) count too` : "";
+  const fields = {
+    status: {
+      scheduled: `Scheduled, version ${auction.version}`,
+      halted: "Halted: it takes no bids until it is resumed",
+      cancelled: "Cancelled: its key is never released",
+      locked: "Locked: it can no longer change",
+      opened: "Opened: its key is released",
+    }[auction.status],
+    closes: formatInstant(auction.closing_times.at(-1)) + earlierCloses,
+    opens: { cancelled: "Never", halted: `${opening}, unless it is resumed or cancelled` }[auction.status] ?? opening,
+    terms: `Opens no earlier than ${formatInstant(auction.earliest_time)}, and no later than ${formatInstant(auction.latest_time)}`,
+    before: describeActions(auction.allowed_before_close),
+    after: describeActions(auction.allowed_after_close),
+    identity: auction.identity,
+  };
+  for (const [name, value] of Object.entries(fields)) setText(getElement(`auction-${name}`), value);
+  getElement("auction-details").hidden = false;
+  return "";
+}
+
+function describeVerdict({ bid_id: bidId, round, auction, state, due, anchor_status: anchorStatus, may_be_incomplete: mayBeIncomplete }) {
+  const name = auction ? `auction ${auction} at its closing round ${formatCount(round)}` : `round ${formatCount(round)}`;
+  const roundWait = due ? "whose key has not reached this gateway" : "which has not opened yet";
   const anchoring = { anchored: "which is anchored", unanchored: "which is not anchored", undecided: "whose anchor is undecided" }[anchorStatus];
   const cause = mayBeIncomplete ? " A recovery of the gateways may have lost it." : "";
   const mark = mayBeIncomplete ? " The round is marked as incomplete: a recovery of the gateways may have lost other bids." : "";
   return {
     missing: `The receipt is valid, but bid ${bidId} is NOT stored for ${name}.${cause} Submit the same bid again before the round closes.`,
-    pending: `The receipt is valid. Bid ${bidId} is stored for ${name}, ${due ? "whose key has not reached this gateway" : "which has not opened yet"}.${mark}`,
+    pending: `The receipt is valid. Bid ${bidId} is stored for ${name}${auction ? "" : `, ${roundWait}`}.${mark}`,
+    cancelled: `The receipt for bid ${bidId} is valid, but auction ${auction} is cancelled, so its bids are never opened.`,
     included: `Bid ${bidId} is in ${name}, ${anchoring}.${mark}`,
     absent: `The receipt is valid, but bid ${bidId} is NOT in ${name}.${cause} Save the evidence with "tuvalo bid check".`,
     expired: `The receipt for bid ${bidId} is valid, but the bids of ${name} were deleted at the end of their retention, so it cannot be searched.`,
@@ -113,6 +141,7 @@ function describeVerdict({ bid_id: bidId, round, state, due, anchor_status: anch
 }
 
 const roundLookup = new Lookup(getElement("round-message"), drawRound, getElement("round-details"));
+const auctionLookup = new Lookup(getElement("auction-message"), drawAuction, getElement("auction-details"));
 const receiptLookup = new Lookup(getElement("receipt-message"), describeVerdict);
 
 function showAddressedRound() {
@@ -124,26 +153,35 @@ function showAddressedRound() {
   else if (text !== "") setText(roundLookup.message, `"${text.slice(0, 40)}" is not a round number.`);
 }
 
-/** Changes the address without a page load, which would clear the pasted receipt. */
-function navigateToRound(event, search) {
-  event.preventDefault();
-  if (search !== location.search) history.pushState(null, "", search);
+function showAddressed() {
   showAddressedRound();
+  const name = new URLSearchParams(location.search).get("auction")?.trim() ?? "";
+  getElement("auction-input").value = name;
+  auctionLookup.clearAnswer();
+  if (name !== "") auctionLookup.sendQuestion(`live/auction?${new URLSearchParams({ name })}`);
 }
 
-getElement("round-form").addEventListener("submit", (event) => {
-  navigateToRound(event, `?${new URLSearchParams({ round: getElement("round-input").value })}`);
-});
-getElement("rounds").addEventListener("click", (event) => {
-  const link = event.target.closest("a");
-  if (!link || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
-  // The table is not redrawn while one of its links has the focus.
-  getElement("round-form").querySelector("button").focus({ preventScroll: true });
-  navigateToRound(event, link.search);
-});
-getElement("round-input").addEventListener("input", () => roundLookup.clearAnswer());
-addEventListener("popstate", showAddressedRound);
-addEventListener("pageshow", (event) => event.persisted && showAddressedRound());
+/** Changes the address without a page load, which would clear the pasted receipt. */
+function navigateTo(event, search) {
+  event.preventDefault();
+  if (search !== location.search) history.pushState(null, "", search);
+  showAddressed();
+}
+
+for (const [subject, lookup] of Object.entries({ round: roundLookup, auction: auctionLookup })) {
+  const [form, input] = [getElement(`${subject}-form`), getElement(`${subject}-input`)];
+  form.addEventListener("submit", (event) => navigateTo(event, `?${new URLSearchParams({ [subject]: input.value })}`));
+  input.addEventListener("input", () => lookup.clearAnswer());
+  getElement(`${subject}s`).addEventListener("click", (event) => {
+    const link = event.target.closest("a");
+    if (!link || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
+    // The table is not redrawn while one of its links has the focus.
+    form.querySelector("button").focus({ preventScroll: true });
+    navigateTo(event, link.search);
+  });
+}
+addEventListener("popstate", showAddressed);
+addEventListener("pageshow", (event) => event.persisted && showAddressed());
 
 getElement("receipt-form").addEventListener("submit", (event) => {
   event.preventDefault();
@@ -154,5 +192,5 @@ getElement("receipt-input").addEventListener("input", () => receiptLookup.clearA
 if (location.search) {
   // The first snapshot makes the figures above the answer taller, so it is drawn before the page scrolls.
   await import("./page.js");
-  showAddressedRound();
+  showAddressed();
 }

@@ -78,11 +78,28 @@ function drawRounds(state) {
   else setFigure("latest-round", formatCount(released), `one every ${state.period_ms / 1000} s`);
 }
 
+/** A link must not change between the viewer's choice and its activation. A touch screen keeps :hover after a tap. */
+const isSelecting = (table) => table.matches(":focus-within") || (table.matches(":hover") && matchMedia("(hover: hover)").matches);
+
+function drawAuctions({ auctions = [] }) {
+  const isAddressed = new URLSearchParams(location.search).has("auction");
+  for (const section of document.querySelectorAll(".auctions")) section.hidden = auctions.length === 0 && !isAddressed;
+  if (isSelecting(getElement("auctions"))) return;
+  const formatDate = (text) => new Date(text).toISOString().slice(0, 19).replace("T", " ");
+  drawChildren(getElement("auctions"), "tr", auctions, (row, { name, status, closing_times: closingTimes, opening_time: openingTime }) => {
+    const opening = { cancelled: "never", halted: `by ${formatDate(openingTime)}` }[status] ?? formatDate(openingTime);
+    row.classList.toggle("warning", status === "halted");
+    drawChildren(row, "td", [name, status, formatDate(closingTimes.at(-1)), opening], (cell, text, index) => {
+      if (index > 0) setText(cell, text);
+      else drawChildren(cell, "a", [text], (link) => setText(Object.assign(link, { href: `?${new URLSearchParams({ auction: name })}` }), text));
+    });
+  });
+}
+
 function drawRoundTable(state) {
   const { rounds = [] } = state;
   const table = getElement("rounds");
-  // A link must not change between the viewer's choice and its activation. A touch screen keeps :hover after a tap.
-  const isPaused = table.matches(":focus-within") || (table.matches(":hover") && matchMedia("(hover: hover)").matches);
+  const isPaused = isSelecting(table);
   setText(getElement("rounds-detail"), isPaused ? "paused while you select one" : "as their keys are released");
   if (isPaused) return;
   drawChildren(table, "tr", rounds.slice(-LISTED_ROUND_COUNT).toReversed(), (row, round) => {
@@ -191,7 +208,7 @@ function drawState(state) {
   setHealth(state.health.state, (state.health.messages ?? []).map(formatSentence).join("\n"));
   // A gateway that has not connected yet would show every other node as down.
   if (state.health.state === "starting") return;
-  for (const draw of [drawRounds, drawRoundTable, drawLatency, drawGroups, drawAnchors, drawKeypers, drawSchedule, drawKeyGeneration]) {
+  for (const draw of [drawRounds, drawRoundTable, drawAuctions, drawLatency, drawGroups, drawAnchors, drawKeypers, drawSchedule, drawKeyGeneration]) {
     draw(state);
   }
 }
