@@ -42,6 +42,8 @@ export interface Auction {
   closingRounds: number[];
   /** For a halted auction, the latest round. */
   openingRound: number;
+  /** One gateway's unsigned list of the closing rounds that may have lost bids in a recovery. Submit your bids again if it is not empty. */
+  incompleteClosingRounds?: number[];
   /** Set once the auction is locked. */
   lockNumber?: number;
 }
