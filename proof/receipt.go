@@ -3,6 +3,7 @@ package proof
 import (
 	"crypto/ed25519"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -113,6 +114,10 @@ func (r *Receipt) verifyWith(chain *network.Chain, isSigned signatureCheck) erro
 	}
 	if err == nil {
 		err = r.verifyStatementWith(chain, statement, isSigned)
+	}
+	// This follows the signature, because it also fails for the receipt of another market.
+	if err == nil && !strings.HasPrefix(string(r.Path), string(r.startPath(nil, chain.MarketID))) {
+		err = fmt.Errorf("received_at is %s, but the gateway has not signed that time", r.ReceivedAt)
 	}
 	if err == nil {
 		err = checkTriggerTime(chain.Genesis, r.Round, r.TriggerTime)

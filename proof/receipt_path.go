@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
@@ -63,9 +62,6 @@ func (r *Receipt) startPath(path []byte, marketID network.Hash) []byte {
 // buildSignedStatement returns what the gateway's signature covers: the receipt, or the root that its path leads to.
 func (r *Receipt) buildSignedStatement(marketID network.Hash) (*digest.Builder, error) {
 	statement := r.buildStatement(marketID)
-	if !strings.HasPrefix(string(r.Path), string(r.startPath(nil, marketID))) {
-		return nil, fmt.Errorf("received_at is %s, but the gateway has not signed that time", r.ReceivedAt)
-	}
 	if r.Path == "" {
 		return statement, nil
 	}

@@ -167,13 +167,13 @@ export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<voi
   }
   const [subject, path] = [`receipt for bid ${receipt.bidId}`, receipt.path?.trim().toLowerCase() ?? ""];
   if (!/^([0-9a-f]{64}){0,6}$/.test(path)) throw new VerificationError(`${subject}: path is not up to 6 hashes in hexadecimal`);
+  let node = path === "" ? undefined : statement.sum();
+  for (const [sibling] of path.matchAll(/.{64}/g)) node &&= sha256(hexToBytes(`01${[encodeHex(node), sibling].toSorted().join("")}`));
+  await verifyGatewaySignature(chain, subject, node ? chain.startMarketDigest("tuvalo/receipt-root/v1").addFixed(node) : statement, receipt);
+  // This comes last, because it also fails for the receipt of another market.
   if (receipt.receivedAt !== undefined && path.slice(0, 64) !== computeTimeHash(chain, receipt.bidHash, receipt.receivedAt)) {
     throw new VerificationError(`${subject}: receivedAt is ${receipt.receivedAt}, but the gateway has not signed that time`);
   }
-  if (path === "") return verifyGatewaySignature(chain, subject, statement, receipt);
-  let node = statement.sum();
-  for (const [sibling] of path.matchAll(/.{64}/g)) node = sha256(hexToBytes(`01${[encodeHex(node), sibling].toSorted().join("")}`));
-  await verifyGatewaySignature(chain, subject, chain.startMarketDigest("tuvalo/receipt-root/v1").addFixed(node), receipt);
 }
 
 /** Returns the root of the subtree of `size` leaves that holds leaf `index`, or undefined if `path` has another length. */
