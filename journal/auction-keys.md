@@ -34,6 +34,20 @@ through B, no round does, and the erasure would retire B while it holds the keys
 A keyper verifies the stored coverage proofs only before it endorses a resharing. One that copies a board from a lying peer may store useless proofs.
 That costs one of 64 copies, and the registry's nodes take only a copy on which 22 keypers agree.
 
+The first test of H5 passed with either of its conditions removed. The check for missing shares also counted the old committee's sharings, and so held back every new keyper
+by accident; a keyper of both committees would have depended on the two untested conditions. It now counts only the keyper's own sharings, and the test fails without either.
+
+## A handover in the worst case
+
+One run each, with all nodes in one process on 4 cores, and a period of 50 ms. Every keyper is replaced, and just a threshold of each committee runs.
+
+| | 21 of 31 | 43 of 64 |
+|---|---|---|
+| First key, with every keyper up | 0.8 s | 3.8 s |
+| From the roster change to the new committee's key, without a retry | 3.6 s | Not measured: the process ran out of file descriptors |
+| To the end of the handover, with one live key | 12.1 s | |
+| From the start of an absent successor to its share | 0.12 s | |
+
 ## Yielding at ten rounds a second
 
 Below a period of 250 ms, DKG work did not pause at all, because the fixed 40 ms before a trigger left too little room. Now that margin is a fifth of the period at most,
