@@ -8,6 +8,7 @@ Those that stand for a time go through `roundlimit.Scale`, which multiplies them
 | The registry's answers about anchors, and the gateways' collectors and decisions | | Already durations: 70 minutes and 1 minute |
 | Anchor coverage: 60 rounds, and an alert at 3 of 10 | One election raised the alert | Scaled |
 | The needed margin, over 60 closes | 6 s | Scaled |
+| The rounds whose Merkle leaves are hashed before their close, 2 | 200 ms, too short for a closing round | Scaled |
 
 These stay counts.
 

@@ -42,6 +42,8 @@ type Cache struct {
 	log *bidlog.Log
 	// publicBuilds keeps callers without a credential to one build at a time.
 	publicBuilds *semaphore.Weighted
+	// farRoundCount is added to preparedRoundCount.
+	farRoundCount network.Round
 
 	entries costcache.Cache[treeKey, entry]
 

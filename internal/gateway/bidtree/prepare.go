@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundlimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -13,9 +14,16 @@ import (
 
 const (
 	// preparedRoundCount open rounds after the closed one may have a preparation, of 64 bytes per bid.
+	// PrepareAhead raises that number, and the further rounds are read every farPrepareInterval.
 	preparedRoundCount = 2
 	prepareInterval    = 100 * time.Millisecond
+	farPrepareInterval = 500 * time.Millisecond
 )
+
+// PrepareAhead gives a large round as much time for its preparation as a period of 1 s would. Call it during setup.
+func (c *Cache) PrepareAhead(period time.Duration) {
+	c.farRoundCount = roundlimit.Scale[network.Round](preparedRoundCount, period) - preparedRoundCount
+}
 
 // preparation holds the leaves of a prefix of a round's bids. A committed prefix never changes.
 type preparation struct {
@@ -26,7 +34,11 @@ type preparation struct {
 // prepareUntilClosed adds the bids of round to its preparation as they are committed, until the round closes or ctx ends.
 func (c *Cache) prepareUntilClosed(ctx context.Context, round network.Round) {
 	for {
-		waitContext, cancel := context.WithTimeout(ctx, prepareInterval)
+		interval := prepareInterval
+		if setkey.GetRound(round) > c.log.GetProgress().ClosedThrough+preparedRoundCount {
+			interval = farPrepareInterval
+		}
+		waitContext, cancel := context.WithTimeout(ctx, interval)
 		err := c.log.WaitClosed(waitContext, round)
 		cancel()
 		if err == nil || ctx.Err() != nil {
@@ -48,7 +60,7 @@ func (c *Cache) findPreparation(round network.Round) *preparation {
 	// These were abandoned before their close.
 	maps.DeleteFunc(c.preparations, func(other network.Round, _ *preparation) bool { return setkey.GetRound(other) < closed })
 	// An auction has gathered its bids for weeks, so its callers start early.
-	if setkey.GetRound(round) <= closed || !setkey.IsAuction(round) && round > closed+preparedRoundCount {
+	if setkey.GetRound(round) <= closed || !setkey.IsAuction(round) && round > closed+preparedRoundCount+c.farRoundCount {
 		return nil
 	}
 	if c.preparations[round] == nil {

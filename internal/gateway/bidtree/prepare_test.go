@@ -3,6 +3,7 @@ package bidtree
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,6 +34,13 @@ func TestPreparedRootCoversLaterBids(t *testing.T) {
 	if cache.findPreparation(2); len(cache.preparations) != 0 {
 		t.Fatalf("%d preparations outlast their rounds", len(cache.preparations))
 	}
+}
+
+func TestShortPeriodPreparesTwoSecondsAhead(t *testing.T) {
+	cache := NewCache(bidlogtest.NewCluster(t).Leader.Log)
+	cache.PrepareAhead(100 * time.Millisecond)
+	require.NotNil(t, cache.findPreparation(20))
+	require.Nil(t, cache.findPreparation(21))
 }
 
 // A gateway that was cut off during a rebuild of the group rejoins without a restart.

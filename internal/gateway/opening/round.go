@@ -21,9 +21,10 @@ const (
 	// A round is followed from followHorizon before its close, which leaves time to send the largest
 	// round ahead of its trigger. Until then its requests sleep, and nothing wakes them.
 	followHorizon = time.Minute
-	// An open round's size is read every nearSizeInterval once it is within liveDuration of its close.
-	nearSizeInterval = 50 * time.Millisecond
-	farSizeInterval  = time.Second
+	// An open round's size is read every nearSizeInterval once it is within liveDuration and maxNearRoundCount of its close.
+	maxNearRoundCount = 4
+	nearSizeInterval  = 50 * time.Millisecond
+	farSizeInterval   = time.Second
 	// A round is forgotten idleTimeout after its last request, since a client sends many short ones.
 	idleTimeout = time.Second
 )
@@ -222,12 +223,15 @@ func (s *Service) followSize(ctx context.Context, state *roundState) error {
 		if setkey.GetRound(state.round) <= closedThrough {
 			return nil
 		}
-		interval := nearSizeInterval
-		if setkey.GetRound(state.round) > closedThrough+s.countRounds(liveDuration) {
-			// A close comes just before a trigger, which is no time to wake every later round.
-			progressed, interval = nil, farSizeInterval
+		if round, nearCount := setkey.GetRound(state.round), min(s.countRounds(liveDuration), maxNearRoundCount); round > closedThrough+nearCount {
+			// A close comes just before a trigger, which is no time to read every later round.
+			waitContext, cancel := context.WithTimeout(ctx, farSizeInterval)
+			_ = s.Log.WaitClosed(waitContext, round-nearCount) // The next read reports a lasting error.
+			cancel()
+		} else {
+			wakeup.Wait(ctx, progressed, nearSizeInterval)
 		}
-		if !wakeup.Wait(ctx, progressed, interval) {
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
