@@ -10,7 +10,7 @@ linters:
     depguard:
       rules:
         leaves:
-          files: ["**/internal/{backoff,duration,jsonfields,wakeup}/**", "!$test"]
+          files: ["**/internal/{backoff,duration,jsonfields,pipeline,wakeup}/**", "!$test"]
           deny:
             - pkg: github.com/tuvalo-exchange/tuvalo
         crypto:

@@ -86,6 +86,12 @@ test-proxies: $(NODE_MODULES)
 	$(NPM) run build
 	go test ./deploy/operationstest -count 1 -run Proxies -proxies
 
+# Tests the archive against SeaweedFS's S3 server. conda-forge has it as "seaweedfs".
+WEED ?= $(TOOLS)/seaweedfs/bin/weed
+.PHONY: test-s3
+test-s3:
+	go test ./internal/cli -count 1 -run ArchiveInS3 -weed $(WEED)
+
 lint-typescript: $(NODE_MODULES)
 	$(NPM) run lint
 

@@ -149,8 +149,13 @@ func (c *Client) FindAuction(ctx context.Context, number uint64) (*Auction, erro
 
 // ListAuctions returns the market's auctions in the order of their creation, or only those that are neither locked nor cancelled.
 // Unlike the result of GetAuction, the list is only a gateway's word.
-func (c *Client) ListAuctions(ctx context.Context, isOnlyPending bool) (listed []ListedAuction, _ error) {
-	for request := (&tuvalov1.ListAuctionsRequest{OnlyPending: isOnlyPending}); ; {
+func (c *Client) ListAuctions(ctx context.Context, isOnlyPending bool) ([]ListedAuction, error) {
+	return c.ListAuctionsAfter(ctx, 0, isOnlyPending)
+}
+
+// ListAuctionsAfter is ListAuctions for those whose number is above number.
+func (c *Client) ListAuctionsAfter(ctx context.Context, number uint64, isOnlyPending bool) (listed []ListedAuction, _ error) {
+	for request := (&tuvalov1.ListAuctionsRequest{AfterNumber: number, OnlyPending: isOnlyPending}); ; {
 		page, err := c.fetchAuctionPage(ctx, request)
 		if err != nil {
 			return nil, err

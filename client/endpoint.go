@@ -46,6 +46,7 @@ type endpoint struct {
 	rosters       tuvalov1connect.RosterServiceClient
 	credentials   tuvalov1connect.CredentialServiceClient
 	generations   tuvalov1connect.GenerationServiceClient
+	consumers     tuvalov1connect.ConsumerServiceClient
 	auctions      tuvalov1connect.AuctionServiceClient
 	auctionProofs tuvalov1connect.AuctionProofServiceClient
 	transport     *schemeTransport
@@ -123,6 +124,7 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 		rounds:      tuvalov1connect.NewRoundServiceClient(p.httpClient, member.URL, options),
 		bids:        tuvalov1connect.NewBidServiceClient(p.httpClient, member.URL, options),
 		proofs:      tuvalov1connect.NewProofServiceClient(p.httpClient, member.URL, options),
+		consumers:   tuvalov1connect.NewConsumerServiceClient(p.httpClient, member.URL, options),
 		exchange:    tuvalov1connect.NewExchangeServiceClient(p.httpClient, member.URL, options),
 		opening:     tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options),
 		opener:      tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options, valuesLimit),

@@ -44,6 +44,9 @@ type OpenedRound struct {
 	auction *proof.Auction
 }
 
+// GetBidKey returns the key with which the sealed form of Bids[index] decrypts to its payload, unless the bid is invalid.
+func (r *OpenedRound) GetBidKey(index int) bid.Key { return r.decrypted.keys[index].key }
+
 // GetSealedBid returns the sealed form of Bids[index]. It encrypts the payload again instead
 // of keeping a second copy, so it fails if the caller has reordered Bids or changed the payload.
 func (r *OpenedRound) GetSealedBid(index int) (*bid.Sealed, error) {

@@ -106,6 +106,8 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [bid-packs](bid-packs.md) | Many rounds in one file, backfill in batches, and receipt times | |
 | [receipt-times](receipt-times.md) | Whose clock gives `received_at`, and how it is signed without a further signature | |
 | [auction-bids](auction-bids.md) | One key for the bid sets of rounds and auctions, and what still differs | |
+| [consumers](consumers.md) | Named positions that hold back the expiry, and a lease without a clock | |
+| [archive](archive.md) | Files of many rounds, a tree of traders over them, and what shows a truncation | |
 | [bid-id-index](bid-id-index.md) | Checking a bid ID against billions of retained ones | |
 | [gateway-retention](gateway-retention.md) | The clock of expiry, and the attestation archive | In part: the layout in Pebble, by [bid-segments](bid-segments.md) |
 | [disk-space](disk-space.md) | Disk usage, full disks and bad blocks | In part: bids in Pebble, by [bid-segments](bid-segments.md) |

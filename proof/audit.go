@@ -12,6 +12,7 @@ import (
 	"runtime"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -136,7 +137,7 @@ func AuditMarketRoundWith(ctx context.Context, chain *network.Chain, input io.Re
 // openBids opens and visits the bids in lines, and checks that they are those of the bid set.
 func (a *Audit) openBids(ctx context.Context, lines io.Reader, emptyBatch *AuditBatch, openBatch BatchOpener, visit func(AuditedBid) error) error {
 	var hashes []network.Hash
-	err := runPipeline(ctx, func(submit submitFunc[[]AuditedBid]) error {
+	err := pipeline.Run(ctx, 2*runtime.GOMAXPROCS(0), func(_ context.Context, submit pipeline.SubmitFunc[[]AuditedBid]) error {
 		return a.readBatches(lines, func(firstIndex uint64, batch [][]byte) error {
 			times := a.times
 			return submit(func() ([]AuditedBid, error) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -68,7 +70,7 @@ func verifyProofFile(
 	reader := newFileReader(chain, input)
 	var verifiedCount uint64
 	var visitErr error
-	err = runPipeline(ctx, func(submit submitFunc[*batch]) error {
+	err = pipeline.Run(ctx, 2*runtime.GOMAXPROCS(0), func(_ context.Context, submit pipeline.SubmitFunc[*batch]) error {
 		return readBatches(reader, func(next *batch) error { return submit(next.verifyProofs) })
 	}, func(verified *batch) error {
 		for index := 0; index < len(verified.openings) && visitErr == nil; index++ {

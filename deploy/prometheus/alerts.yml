@@ -174,6 +174,11 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "The voters' values of bid_retention or epochs_ahead differ."}
+      - alert: TuvaloConsumerLagging
+        expr: min by (market, consumer) (tuvalo_gateway_consumer_lag_seconds) > 1800
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No bid expires that this consumer has not read, so the disks will fill. Start it, or run `tuvalo consumer remove {{ $labels.consumer }}`."}
       - alert: TuvaloRoundsUnanchored
         expr: >-
           increase(tuvalo_gateway_anchors_total[10m]) + 1 < 0.95 * delta(tuvalo_gateway_closed_round[10m])

@@ -384,3 +384,14 @@ tests:
         exp_alerts:
           - exp_labels: {instance: failing, market: close, severity: warning}
             exp_annotations: {summary: "The gateway refuses bids because a link or disk of its group is too slow."}
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_gateway_consumer_lag_seconds{instance="leader", consumer="abandoned"}', values: '0+60x40'}
+      - {series: 'tuvalo_gateway_consumer_lag_seconds{instance="leader", consumer="archive"}', values: '300x40'}
+    alert_rule_test:
+      - {eval_time: 35m, alertname: TuvaloConsumerLagging, exp_alerts: []}
+      - eval_time: 36m
+        alertname: TuvaloConsumerLagging
+        exp_alerts:
+          - exp_labels: {consumer: abandoned, severity: warning}
+            exp_annotations: {summary: "No bid expires that this consumer has not read, so the disks will fill. Start it, or run `tuvalo consumer remove abandoned`."}

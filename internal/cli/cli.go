@@ -39,8 +39,8 @@ func NewCommand() *cobra.Command {
 	}{
 		{"Try it:", []*cobra.Command{newDemoCommand(), newDevnetCommand()}},
 		{"Use a network:", []*cobra.Command{
-			newBidCommand(), newRoundCommand(), newAuctionCommand(), newProofCommand(), newVerifyCommand(), newStatusCommand(),
-			newKeyCommand(), newTraderCommand(), newCutoffCommand(), newCredentialCommand(), newTokenCommand(),
+			newBidCommand(), newRoundCommand(), newAuctionCommand(), newArchiveCommand(), newProofCommand(), newVerifyCommand(), newStatusCommand(),
+			newKeyCommand(), newTraderCommand(), newCutoffCommand(), newConsumerCommand(), newCredentialCommand(), newTokenCommand(),
 		}},
 		{"Operate a network:", append(NewNodeCommands(runProductionNode),
 			NewOpenerCommand(), newNodeCommand(), newGenesisCommand(), newCommitteeCommand(), newMarketCommand(),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/duration"
 )
 
@@ -39,14 +40,10 @@ func newCutoffSetCommand() *cobra.Command {
 			"0 turns anchors off. The change applies from the next round, so announce a longer margin to traders first.",
 		Example: "  tuvalo cutoff set 200ms --network network.json --key exchange.key",
 	}
-	return attachSession(command, sessionFlags{key: exchangeKey, timeout: defaultTimeout}, func(s *session, arguments []string) error {
+	return attachExchange(command, func(s *session, exchange *client.Exchange, arguments []string) error {
 		margin, err := duration.Parse(arguments[0])
 		if err != nil {
 			return fmt.Errorf("margin %w", err)
-		}
-		exchange, err := s.client.NewExchangeWithCredential(s.credential)
-		if err != nil {
-			return err
 		}
 		if err := exchange.SetCutoffMargin(s.ctx, margin); err != nil {
 			return err

@@ -1,27 +1,22 @@
 package cli
 
 import (
-	"sync/atomic"
-
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/tuvalo-exchange/tuvalo/client"
 )
 
 // workerCollector exports the statistics of a stream's current exchange. A renewed credential restarts them.
 type workerCollector struct {
-	exchange            atomic.Pointer[client.Exchange]
+	service             *serviceExchange
 	values, wrongValues *prometheus.Desc
 }
 
-func newWorkerCollector(exchange *client.Exchange) *workerCollector {
+func newWorkerCollector(service *serviceExchange) *workerCollector {
 	labels := []string{"worker"}
-	collector := &workerCollector{
+	return &workerCollector{
+		service:     service,
 		values:      prometheus.NewDesc("tuvalo_client_pairing_values_total", "Pairing values taken from a worker.", labels, nil),
 		wrongValues: prometheus.NewDesc("tuvalo_client_wrong_pairing_values_total", "Those of them that were wrong.", labels, nil),
 	}
-	collector.exchange.Store(exchange)
-	return collector
 }
 
 // Describe implements prometheus.Collector.
@@ -33,7 +28,7 @@ func (c *workerCollector) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector. A replaced gateway may share its name with its successor.
 func (c *workerCollector) Collect(metrics chan<- prometheus.Metric) {
 	valueCounts, wrongCounts := map[string]uint64{}, map[string]uint64{}
-	for _, worker := range c.exchange.Load().GetWorkerStatistics() {
+	for _, worker := range c.service.getExchange().GetWorkerStatistics() {
 		valueCounts[worker.Name] += worker.ValueCount
 		wrongCounts[worker.Name] += worker.WrongValueCount
 	}

@@ -7,13 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
 	"net"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
@@ -36,15 +34,16 @@ type delivery interface {
 type roundStream struct {
 	*session
 	from, cursorPath, exportPath string
-	adminAddress                 string
+	adminAddress, consumerName   string
 	isEarly, isAcknowledged      bool
 	recomputeRound               func(*session, *client.OpenedRound) error
 	isLast                       func() bool
 
 	selector roundSelector
 	cursor   cursor
+	// lease replaces cursor with --consumer.
+	lease    *client.ConsumerLease
 	delivery delivery
-	metrics  *workerCollector
 	// exports is nil without --export-dir.
 	exports *evidence.Directory
 }
@@ -56,11 +55,15 @@ func newRoundStreamCommand() *cobra.Command {
 			"is printed and, if the output is a file, synced. A crash or power loss repeats at most one round and skips none.\n" +
 			"Into a pipe, the cursor passes a round once the reader has read the next one, so a restart repeats up to two.\n" +
 			"If that reader passes rounds on, as tee, jq or ssh do, use --acknowledge.\n" +
+			"With --consumer the gateways keep the position, and every round from it on. A second stream with that name is a standby.\n" +
 			"When the credential expires or is revoked, the stream continues with the one that the --key file then holds.",
 	}
 	r, flags := &roundStream{recomputeRound: addRecomputeFlag(command), isLast: addCountFlag(command)}, command.Flags()
 	flags.StringVar(&r.from, "from", "latest", "the first `ROUND` unless the cursor file has one: N, +N, latest or a time")
 	flags.StringVar(&r.cursorPath, "cursor", "", "resume from and update this `FILE`, which one stream at a time can use")
+	flags.StringVar(&r.consumerName, "consumer", "", "resume from and update the position of the consumer `NAME`, once no other stream holds it")
+	command.MarkFlagsMutuallyExclusive("consumer", "cursor")
+	command.MarkFlagsMutuallyExclusive("consumer", "from")
 	flags.BoolVar(&r.isAcknowledged, "acknowledge", false, "move the cursor past a round only once the standard input has a line with its number, or a later one")
 	flags.BoolVar(&r.isEarly, "early", false, "print a round's bids ahead of the keypers' signature, which follows on its own line")
 	flags.StringVar(&r.adminAddress, "admin-listen", "", "serve /metrics, which count each worker's wrong results, at this `HOST:PORT`")
@@ -82,9 +85,14 @@ func (r *roundStream) openCursor(s *session) (err error) {
 	if r.selector, err = parseRoundSelector(r.from); err != nil {
 		return err
 	}
-	if r.isAcknowledged && r.cursorPath == "" {
-		return errors.New("--acknowledge needs --cursor")
-	} else if !r.isAcknowledged && r.cursorPath != "" {
+	if r.command.Flags().Changed("consumer") {
+		if err := network.CheckConsumerName(r.consumerName); err != nil {
+			return err
+		}
+	}
+	if r.isAcknowledged && !r.savesPosition() {
+		return errors.New("--acknowledge needs --cursor or --consumer")
+	} else if !r.isAcknowledged && r.savesPosition() {
 		if err := checkObservable(r.command.OutOrStdout()); err != nil {
 			return err
 		}
@@ -116,7 +124,13 @@ func (r *roundStream) saveFirstRound() (first network.Round, err error) {
 	return first, r.saveCursor(first)
 }
 
+func (r *roundStream) savesPosition() bool { return r.cursorPath != "" || r.consumerName != "" }
+
 func (r *roundStream) saveCursor(next network.Round) error {
+	if r.lease != nil {
+		r.lease.Advance(next)
+		return nil
+	}
 	return r.cursor.saveRound(r.client.GetChain(), next)
 }
 
@@ -124,46 +138,49 @@ func (r *roundStream) run() error {
 	if err := r.cursor.checkMarket(r.client.GetChain()); err != nil {
 		return err
 	}
-	var exchange *client.Exchange
-	// Only the network knows a root key that has replaced the first.
-	err := r.waitForNetwork(func(ctx context.Context) (err error) {
-		if r.credential.SignedGrant == "" && network.GetIdentity(r.credential.Key) != r.client.GetChain().GetExchange() {
-			if _, err := r.client.UpdateChain(ctx); err != nil {
-				return err
-			}
-		}
-		exchange, err = r.client.NewExchangeWithCredential(r.credential)
-		return err
-	})
+	service, err := r.connectService()
 	if err == nil && r.exportPath != "" {
 		r.exports, err = evidence.OpenDirectory(r.ctx, r.client, r.exportPath, func(message string) { printNote(r.command, "warning: %s", message) })
 	}
 	if err != nil {
 		return err
 	}
-	first, err := r.saveFirstRound()
-	if err != nil {
-		return err
-	}
-	if err := endTornLine(r.command.OutOrStdout()); err != nil {
-		return err
-	}
-	r.announceWait(first)
-	if err := r.streamRounds(exchange, first); err != nil || r.exports == nil {
+	if err := r.streamRounds(service); err != nil || r.exports == nil {
 		return err
 	}
 	defer time.AfterFunc(defaultTimeout, func() { printNote(r.command, "waiting for the proofs of the last rounds, to export them") }).Stop()
 	return r.exports.Flush(r.command.Context())
 }
 
-// streamRounds runs deliverRounds beside its background tasks, and ends with the first of them that fails.
-func (r *roundStream) streamRounds(exchange *client.Exchange, first network.Round) error {
+// streamRounds finds the first round, which a standby knows only once it has taken over.
+func (r *roundStream) streamRounds(service *serviceExchange) error {
+	if r.consumerName == "" {
+		first, err := r.saveFirstRound()
+		if err != nil {
+			return err
+		}
+		return r.streamFrom(service, first)
+	}
+	return r.holdConsumer(service, r.consumerName, func(leaseContext context.Context, lease *client.ConsumerLease) error {
+		ctx, cancel := context.WithCancel(r.ctx)
+		defer cancel()
+		defer context.AfterFunc(leaseContext, cancel)()
+		r.ctx, r.lease = ctx, lease
+		return r.streamFrom(service, lease.GetNextRound())
+	})
+}
+
+// streamFrom runs deliverRounds beside its background tasks, and ends with the first of them that fails.
+func (r *roundStream) streamFrom(service *serviceExchange, first network.Round) error {
+	if err := endTornLine(r.command.OutOrStdout()); err != nil {
+		return err
+	}
+	r.announceWait(first)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	var fail context.CancelCauseFunc
 	r.ctx, fail = context.WithCancelCause(r.ctx)
 	defer fail(nil)
-	r.metrics = newWorkerCollector(exchange)
 	if r.adminAddress != "" {
 		listener, err := net.Listen("tcp", r.adminAddress)
 		if err != nil {
@@ -171,7 +188,7 @@ func (r *roundStream) streamRounds(exchange *client.Exchange, first network.Roun
 		}
 		printNote(r.command, "metrics are at http://%s/metrics", listener.Addr())
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(r.metrics)
+		registry.MustRegister(newWorkerCollector(service))
 		tasks.Go(func() { fail(node.ServeAdmin(r.ctx, listener, registry, slog.Default())) })
 	}
 	switch {
@@ -183,7 +200,7 @@ func (r *roundStream) streamRounds(exchange *client.Exchange, first network.Roun
 				fail(err)
 			}
 		})
-	case r.cursorPath != "":
+	case r.savesPosition():
 		r.delivery = observedOutput{r.command.OutOrStdout(), r.saveCursor}
 	default:
 		r.delivery = observedOutput{saveCursor: r.saveCursor}
@@ -191,17 +208,20 @@ func (r *roundStream) streamRounds(exchange *client.Exchange, first network.Roun
 	if r.exports != nil {
 		tasks.Go(func() { fail(r.exports.Run(r.ctx)) })
 	}
-	if err := r.deliverRounds(exchange, first); err != nil {
+	if err := r.deliverRounds(service, first); err != nil {
 		fail(err)
 		return context.Cause(r.ctx)
 	}
 	return nil
 }
 
-func (r *roundStream) deliverRounds(exchange *client.Exchange, first network.Round) error {
-	for opened, err := range r.openRounds(exchange, first) {
+func (r *roundStream) deliverRounds(service *serviceExchange, first network.Round) error {
+	for opened, err := range service.openRounds(r.ctx, first) {
 		if err = errors.Join(err, r.ctx.Err()); err == nil {
 			err = r.recomputeRound(r.session, &opened.OpenedRound)
+		}
+		if err == nil && r.lease != nil {
+			err = r.lease.WaitValid(r.ctx)
 		}
 		if err != nil {
 			return err
@@ -219,43 +239,6 @@ func (r *roundStream) deliverRounds(exchange *client.Exchange, first network.Rou
 		}
 	}
 	return nil
-}
-
-// openRounds is OpenRoundsEarly, but continues with a renewed credential once the gateways refuse the current one.
-func (r *roundStream) openRounds(exchange *client.Exchange, next network.Round) iter.Seq2[*client.EarlyRound, error] {
-	return func(yield func(*client.EarlyRound, error) bool) {
-		var opened *client.EarlyRound
-		var err error
-		for err == nil {
-			for opened, err = range exchange.OpenRoundsEarly(r.ctx, next) {
-				if err != nil {
-					break
-				}
-				if next++; !yield(opened, nil) {
-					return
-				}
-			}
-			if exchange, err = r.renewCredential(err); err == nil {
-				r.metrics.exchange.Store(exchange)
-			}
-		}
-		yield(nil, err)
-	}
-}
-
-// renewCredential returns cause, unless that is a refusal of the credential and the --key file now holds another.
-func (s *session) renewCredential(cause error) (*client.Exchange, error) {
-	if connect.CodeOf(cause) != connect.CodeUnauthenticated {
-		return nil, cause
-	}
-	path := s.command.Flag("key").Value.String()
-	renewed, err := client.LoadCredential(path)
-	if err != nil || renewed.Key.Equal(s.credential.Key) {
-		return nil, errors.Join(cause, err)
-	}
-	printNote(s.command, "continuing with the renewed credential in %s after: %v", path, cause)
-	s.credential = renewed
-	return s.client.NewExchangeWithCredential(renewed)
 }
 
 func isBeforeSchedule(err error) bool {

@@ -74,6 +74,8 @@ type sessionFlags struct {
 	readsBids bool
 	// savesEvidence adds --include-denials.
 	savesEvidence bool
+	// archivesRounds sets --accept-incomplete and --include-denials, and omits both flags: the evidence shows a round's state.
+	archivesRounds bool
 	// spansMarkets omits --market.
 	spansMarkets bool
 	// concernsEarlierBid makes a failure to reach the market an unknown outcome, because that bid may be stored.
@@ -143,9 +145,13 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 	}
 	if flags.readsBids && flags.key == exchangeKey {
 		command.Flags().StringVar(&openersPath, "openers", "", "also use the openers that this JSON `FILE` lists")
+	}
+	if flags.readsBids && flags.key == exchangeKey && !flags.archivesRounds {
 		command.Flags().Bool("trust-gateway-keys", false, "deprecated and without effect: the gateways always help, and their results are verified")
 	}
-	if flags.readsBids {
+	if flags.archivesRounds {
+		options.AcceptIncomplete, options.IncludeDenials = true, true
+	} else if flags.readsBids {
 		command.Flags().BoolVar(&options.AcceptIncomplete, "accept-incomplete", false,
 			"also read rounds that may lack acknowledged bids after a recovery of the gateways")
 	}

@@ -192,5 +192,10 @@ func printStatus(command *cobra.Command, output statusOutput) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	for _, market := range output.Markets {
+		for _, consumer := range market.Consumers {
+			fmt.Fprintf(&text, "\nconsumer %s of market %s is at round %d, %d rounds behind", consumer.Name, market.Name, consumer.NextRound, consumer.LagRoundCount)
+		}
+	}
 	return printResult(command, output, "%s", strings.TrimSpace(text.String()))
 }

@@ -36,8 +36,9 @@ type marketStatusOutput struct {
 	CutoffMarginMillis *int   `json:"cutoff_margin_ms,omitempty"`
 	NeededMarginMillis *int   `json:"needed_margin_ms,omitempty"`
 	// LimitingGateways are those whose links or disks make others refuse bids.
-	LimitingGateways []string    `json:"intake_limited_by,omitempty"`
-	IncompleteRounds roundRanges `json:"incomplete_rounds,omitempty"`
+	LimitingGateways []string          `json:"intake_limited_by,omitempty"`
+	IncompleteRounds roundRanges       `json:"incomplete_rounds,omitempty"`
+	Consumers        []client.Consumer `json:"consumers,omitempty"`
 	// Causes explains Health.
 	Causes []string `json:"causes,omitempty"`
 }
@@ -62,10 +63,26 @@ func summarizeMarkets(chain *network.Chain, reports []client.NodeReport) (market
 		output.addOpening(voters, voterCount/2+1, chain.Genesis)
 		output.addIntake(voters)
 		output.addAnchors(voters)
+		output.addConsumers(voters)
 		output.Health = cmp.Or(output.Health, healthOK)
 		markets = append(markets, output)
 	}
 	return markets
+}
+
+// addConsumers takes the report of the leader if that has answered, because another voter may be cut off.
+func (m *marketStatusOutput) addConsumers(voters []*tuvalov1.NodeStatus) {
+	for _, status := range voters {
+		if m.Consumers == nil || status.GetRaftState() == "leader" {
+			m.Consumers = nil
+			for _, consumer := range status.GetConsumers() {
+				m.Consumers = append(m.Consumers, client.DecodeConsumer(consumer))
+			}
+		}
+		if status.GetRaftState() == "leader" {
+			return
+		}
+	}
 }
 
 // addFinding is called in order of severity.

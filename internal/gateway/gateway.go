@@ -213,6 +213,7 @@ func (g *gateway) startRetention() {
 	}
 	g.runtime.Go("retention", expirer.Run)
 	g.startAuctionRetention()
+	retention.ReportConsumers(g.runtime, g.log)
 	retention.StartRetirementMonitor(g.runtime, g.follower, g.log)
 }
 

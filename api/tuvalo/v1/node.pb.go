@@ -169,8 +169,10 @@ type NodeStatus struct {
 	// The largest cutoff margin that a gateway needed to offer any of its last 60 bid sets in time, or 0 before
 	// the first. An anchor needs only one gateway's offer, so the lowest value among a market's voters counts.
 	NeededMarginMs uint32 `protobuf:"varint,63,opt,name=needed_margin_ms,json=neededMarginMs,proto3" json:"needed_margin_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Gateways: the consumers of their market.
+	Consumers     []*Consumer `protobuf:"bytes,150,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -453,6 +455,13 @@ func (x *NodeStatus) GetNeededMarginMs() uint32 {
 		return x.NeededMarginMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetConsumers() []*Consumer {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
 }
 
 type AnchorStatus struct {
@@ -1096,10 +1105,10 @@ var File_tuvalo_v1_node_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
+	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x18tuvalo/v1/consumer.proto\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xfd\v\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xb1\f\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1140,7 +1149,8 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x13intake_window_bytes\x18< \x01(\x04R\x11intakeWindowBytes\x12%\n" +
 	"\x0eintake_limited\x18= \x01(\bR\rintakeLimited\x120\n" +
 	"\x14intake_limiting_peer\x18> \x01(\tR\x12intakeLimitingPeer\x12(\n" +
-	"\x10needed_margin_ms\x18? \x01(\rR\x0eneededMarginMsB\x11\n" +
+	"\x10needed_margin_ms\x18? \x01(\rR\x0eneededMarginMs\x122\n" +
+	"\tconsumers\x18\x96\x01 \x03(\v2\x13.tuvalo.v1.ConsumerR\tconsumersB\x11\n" +
 	"\x0f_last_bid_roundB\x11\n" +
 	"\x0f_trigger_age_msB\x15\n" +
 	"\x13_spare_keyper_countB\x13\n" +
@@ -1226,39 +1236,41 @@ var file_tuvalo_v1_node_proto_goTypes = []any{
 	(*WatchRoundsRequest)(nil),       // 12: tuvalo.v1.WatchRoundsRequest
 	(*WatchRoundsResponse)(nil),      // 13: tuvalo.v1.WatchRoundsResponse
 	(*IncompleteRounds)(nil),         // 14: tuvalo.v1.IncompleteRounds
-	(*RosterChange)(nil),             // 15: tuvalo.v1.RosterChange
-	(*SignedAssignment)(nil),         // 16: tuvalo.v1.SignedAssignment
-	(*EndorsedEpoch)(nil),            // 17: tuvalo.v1.EndorsedEpoch
-	(*Release)(nil),                  // 18: tuvalo.v1.Release
+	(*Consumer)(nil),                 // 15: tuvalo.v1.Consumer
+	(*RosterChange)(nil),             // 16: tuvalo.v1.RosterChange
+	(*SignedAssignment)(nil),         // 17: tuvalo.v1.SignedAssignment
+	(*EndorsedEpoch)(nil),            // 18: tuvalo.v1.EndorsedEpoch
+	(*Release)(nil),                  // 19: tuvalo.v1.Release
 }
 var file_tuvalo_v1_node_proto_depIdxs = []int32{
 	2,  // 0: tuvalo.v1.GetStatusResponse.status:type_name -> tuvalo.v1.NodeStatus
 	4,  // 1: tuvalo.v1.NodeStatus.dkg:type_name -> tuvalo.v1.DkgStatus
 	14, // 2: tuvalo.v1.NodeStatus.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
 	3,  // 3: tuvalo.v1.NodeStatus.anchors:type_name -> tuvalo.v1.AnchorStatus
-	15, // 4: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
-	16, // 5: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
-	17, // 6: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
-	15, // 7: tuvalo.v1.ScheduleRecords.roster_changes:type_name -> tuvalo.v1.RosterChange
-	8,  // 8: tuvalo.v1.ScheduleRecords.entries:type_name -> tuvalo.v1.GetAssignmentResponse
-	18, // 9: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
-	9,  // 10: tuvalo.v1.GetRoundResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
-	18, // 11: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
-	0,  // 12: tuvalo.v1.NodeService.GetStatus:input_type -> tuvalo.v1.GetStatusRequest
-	5,  // 13: tuvalo.v1.ScheduleService.GetRosterChanges:input_type -> tuvalo.v1.GetRosterChangesRequest
-	7,  // 14: tuvalo.v1.ScheduleService.GetAssignment:input_type -> tuvalo.v1.GetAssignmentRequest
-	10, // 15: tuvalo.v1.RoundService.GetRound:input_type -> tuvalo.v1.GetRoundRequest
-	12, // 16: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
-	1,  // 17: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
-	6,  // 18: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
-	8,  // 19: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
-	11, // 20: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
-	13, // 21: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 4: tuvalo.v1.NodeStatus.consumers:type_name -> tuvalo.v1.Consumer
+	16, // 5: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
+	17, // 6: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
+	18, // 7: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
+	16, // 8: tuvalo.v1.ScheduleRecords.roster_changes:type_name -> tuvalo.v1.RosterChange
+	8,  // 9: tuvalo.v1.ScheduleRecords.entries:type_name -> tuvalo.v1.GetAssignmentResponse
+	19, // 10: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
+	9,  // 11: tuvalo.v1.GetRoundResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
+	19, // 12: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
+	0,  // 13: tuvalo.v1.NodeService.GetStatus:input_type -> tuvalo.v1.GetStatusRequest
+	5,  // 14: tuvalo.v1.ScheduleService.GetRosterChanges:input_type -> tuvalo.v1.GetRosterChangesRequest
+	7,  // 15: tuvalo.v1.ScheduleService.GetAssignment:input_type -> tuvalo.v1.GetAssignmentRequest
+	10, // 16: tuvalo.v1.RoundService.GetRound:input_type -> tuvalo.v1.GetRoundRequest
+	12, // 17: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
+	1,  // 18: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
+	6,  // 19: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
+	8,  // 20: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
+	11, // 21: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
+	13, // 22: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_node_proto_init() }
@@ -1266,6 +1278,7 @@ func file_tuvalo_v1_node_proto_init() {
 	if File_tuvalo_v1_node_proto != nil {
 		return
 	}
+	file_tuvalo_v1_consumer_proto_init()
 	file_tuvalo_v1_network_proto_init()
 	file_tuvalo_v1_recovery_proto_init()
 	file_tuvalo_v1_node_proto_msgTypes[2].OneofWrappers = []any{}

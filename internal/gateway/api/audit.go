@@ -26,6 +26,9 @@ type auditLog struct{ log *slog.Logger }
 
 // isAdministrative reports whether an authenticated procedure may change anything. A new one counts until it is classified.
 func isAdministrative(procedure string) bool {
+	if procedure == tuvalov1connect.ConsumerServiceAddConsumerProcedure || procedure == tuvalov1connect.ConsumerServiceRemoveConsumerProcedure {
+		return true
+	}
 	return procedureScopes[procedure] != credential.ScopeReadBids &&
 		procedure != tuvalov1connect.ExchangeServiceListTradersProcedure && procedure != tuvalov1connect.AuctionServiceGetAuctionKeyProcedure
 }

@@ -59,6 +59,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandAnchor:             (*Machine).applyAnchors,
 	commandEndAuction:         handleItems((*Machine).applyEndAuction),
 	commandExpireAuction:      (*Machine).applyExpireAuction,
+	commandChangeConsumer:     handleItems((*Machine).applyChangeConsumer),
 	commandDeny:               (*Machine).applyDenials,
 }
 

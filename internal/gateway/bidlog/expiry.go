@@ -78,11 +78,15 @@ func findDueRounds(state pebble.Reader, progress *Progress, first network.Round,
 	return through, err
 }
 
-// findExpiryLimit returns the last round that may expire: it has opened, and no bid set up to it would be lost.
+// findExpiryLimit returns the last round that may expire: it has opened, every consumer has passed it, and no bid set up to it would be lost.
 // The command itself keeps the root of a round whose bids are in the state database.
 func findExpiryLimit(state pebble.Reader, progress *Progress) (network.Round, error) {
-	limit, lower := progress.OpenedThrough, statekv.MakeRoundKey(prefixBidsExtent, progress.SettledThrough+1)
-	err := statekv.ScanRange(state, lower, []byte{prefixBidsExtent + 1}, func(key, _ []byte) (bool, error) {
+	consumed, err := findConsumedRound(state)
+	if err != nil {
+		return 0, err
+	}
+	limit, lower := min(progress.OpenedThrough, consumed), statekv.MakeRoundKey(prefixBidsExtent, progress.SettledThrough+1)
+	err = statekv.ScanRange(state, lower, []byte{prefixBidsExtent + 1}, func(key, _ []byte) (bool, error) {
 		legacyCount, err := readLegacyCount(state, progress, statekv.DecodeRound(key[1:]))
 		if legacyCount == 0 {
 			limit = min(limit, statekv.DecodeRound(key[1:])-1)

@@ -130,6 +130,17 @@ func VerifyGrant(signed string, root network.Identity, marketID network.Hash, no
 	return verifyGrant(signed, root, formatGrantAudience(marketID), now)
 }
 
+// VerifyPastGrant is VerifyGrant for a stored signature, which outlasts the expiry. Any of roots may be the issuer.
+func VerifyPastGrant(signed string, roots []network.Identity, marketID network.Hash) (Grant, error) {
+	claimed, err := ParseGrant(signed)
+	if err != nil {
+		return Grant{}, err
+	} else if !slices.Contains(roots, claimed.Issuer) {
+		return Grant{}, fmt.Errorf("the issuer %s of credential %q is no known root key of the exchange", claimed.Issuer, claimed.Name)
+	}
+	return VerifyGrant(signed, claimed.Issuer, marketID, claimed.IssuedAt)
+}
+
 // VerifyGrantOfAnyMarket is VerifyGrant for an opener, which follows no roster and holds no market's data.
 func VerifyGrantOfAnyMarket(signed string, root network.Identity, networkID network.Hash, now time.Time) (Grant, error) {
 	var claims grantClaims

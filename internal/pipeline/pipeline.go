@@ -1,18 +1,18 @@
-package proof
+// Package pipeline runs tasks concurrently, and consumes their results in order.
+package pipeline
 
 import (
 	"context"
-	"runtime"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// submitFunc starts a task. It blocks while too many results wait, and fails once the pipeline has ended.
-type submitFunc[T any] func(task func() (T, error)) error
+// SubmitFunc starts a task. It blocks while too many results wait, and fails once the pipeline has ended.
+type SubmitFunc[T any] func(task func() (T, error)) error
 
-// runPipeline runs the tasks that produce submits on all cores, and passes their results to
+// Run runs the tasks that produce submits, about depth at a time, and passes their results to
 // consume in order, on the calling goroutine. It returns the error that is first in that order.
-func runPipeline[T any](ctx context.Context, produce func(submitFunc[T]) error, consume func(T) error) (err error) {
+func Run[T any](ctx context.Context, depth int, produce func(context.Context, SubmitFunc[T]) error, consume func(T) error) (err error) {
 	type outcome struct {
 		value T
 		err   error
@@ -21,10 +21,10 @@ func runPipeline[T any](ctx context.Context, produce func(submitFunc[T]) error, 
 	defer cancel()
 	var group errgroup.Group
 	// The queue keeps the order, and its capacity bounds the goroutines and the memory.
-	queue := make(chan chan outcome, 2*runtime.GOMAXPROCS(0))
+	queue := make(chan chan outcome, depth)
 	group.Go(func() error {
 		defer close(queue)
-		return produce(func(task func() (T, error)) error {
+		return produce(ctx, func(task func() (T, error)) error {
 			done := make(chan outcome, 1)
 			select {
 			case queue <- done:

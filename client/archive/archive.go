@@ -1,0 +1,221 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sort"
+
+	"filippo.io/age"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxHeadSize holds over 2,000 roster changes of 64 keypers.
+const maxHeadSize = 144 << 20
+
+// ErrEmpty means that a store has neither a head nor a file.
+var ErrEmpty = errors.New("the store holds no archive")
+
+// ErrNoHead means that a store has files, but no head.
+var ErrNoHead = errors.New(headName + " is missing, so a removal of the last files would not show")
+
+// Options are those of a reader.
+type Options struct {
+	// Identities decrypt the files.
+	Identities []age.Identity
+	// IgnoresHead opens an archive whose head is lost, damaged, or names lost files. The chain must then have the rosters.
+	IgnoresHead bool
+}
+
+// Archive is the files that a store had when it was opened. It is safe for concurrent use, and contacts nothing but the store.
+type Archive struct {
+	store      Store
+	chain      *network.Chain
+	identities []age.Identity
+	signers    *signerChecker
+	origin     origin
+	fileCount  uint64
+	// last describes file fileCount-1, and lastHash is the hash of its first line. Both are zero without a file.
+	last     File
+	lastHash network.Hash
+}
+
+// Open checks the head and the last file of the archive of the market that chain selects.
+func Open(ctx context.Context, store Store, chain *network.Chain, options Options) (*Archive, error) {
+	a := &Archive{store: store, chain: chain, identities: options.Identities}
+	data, _, err := store.ReadRange(ctx, headName, 0, maxHeadSize)
+	switch {
+	case options.IgnoresHead || errors.Is(err, fs.ErrNotExist):
+		err = a.loadWithoutHead(ctx, options.IgnoresHead)
+	case err == nil:
+		err = a.loadHead(ctx, data)
+	}
+	// The head may be behind, after a crash or beside a running writer.
+	for err == nil {
+		if err = a.loadLastFile(ctx, a.fileCount); errors.Is(err, fs.ErrNotExist) {
+			return a, nil
+		}
+	}
+	return nil, err
+}
+
+func (a *Archive) loadHead(ctx context.Context, data []byte) error {
+	var stated head
+	line, err := parseLine(headDomain, data, &stated)
+	for _, change := range stated.RosterChanges {
+		if err == nil && change.Roster.Version > a.chain.GetLatestRoster().Version {
+			a.chain, err = a.chain.Extend(change)
+		}
+	}
+	if err == nil {
+		err = a.chain.CheckMarket()
+	}
+	if err == nil {
+		err = stated.checkSupported(a.chain)
+	}
+	if err == nil {
+		a.origin, a.signers = stated.origin, newSignerChecker(a.chain)
+		err = a.signers.checkSigner(line)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", headName, err)
+	} else if stated.FileCount == 0 {
+		return nil
+	}
+	if err = a.loadLastFile(ctx, stated.FileCount-1); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the archive was truncated: %s counts %d files, but %w", headName, stated.FileCount, err)
+	} else if err == nil && a.lastHash != stated.LastFile {
+		return fmt.Errorf("file %s is not the one that %s names", a.last.GetName(), headName)
+	}
+	return err
+}
+
+func (a *Archive) loadWithoutHead(ctx context.Context, isAllowed bool) error {
+	count, err := a.countListedFiles(ctx)
+	switch {
+	case err != nil:
+		return err
+	case count == 0:
+		return ErrEmpty
+	case !isAllowed:
+		return ErrNoHead
+	}
+	a.signers = newSignerChecker(a.chain)
+	return a.loadLastFile(ctx, count-1)
+}
+
+// countListedFiles returns the highest sequence in the store plus 1.
+func (a *Archive) countListedFiles(ctx context.Context) (count uint64, _ error) {
+	err := a.store.ListNames(ctx, func(name string) {
+		if sequence, isFile := parseFileName(name); isFile {
+			count = max(count, sequence+1)
+		}
+	})
+	return count, err
+}
+
+func (a *Archive) loadLastFile(ctx context.Context, sequence uint64) error {
+	file, err := a.openFile(ctx, sequence)
+	if err == nil {
+		a.origin, a.fileCount, a.last, a.lastHash = file.origin, sequence+1, file.File, file.hash
+	}
+	return err
+}
+
+// GetRounds returns the first round of the archive, and the one after its last. They are equal while it has no file.
+func (a *Archive) GetRounds() (first, next network.Round) {
+	return a.origin.StartRound, max(a.origin.StartRound, a.last.LastRound+1)
+}
+
+// findFiles returns the files from first to before end, which hold all archived rounds of rounds.
+func (a *Archive) findFiles(ctx context.Context, rounds Range) (first, end uint64, err error) {
+	findFirstFile := func(isReached func(File) bool) uint64 {
+		return uint64(sort.Search(int(a.fileCount), func(sequence int) bool {
+			var file *storedFile
+			if err == nil {
+				file, err = a.openFile(ctx, uint64(sequence))
+			}
+			return err != nil || isReached(file.File)
+		}))
+	}
+	if end = a.fileCount; rounds.First > a.origin.StartRound {
+		first = findFirstFile(func(file File) bool { return file.LastRound >= rounds.First })
+	}
+	if !rounds.contains(a.last.LastRound) {
+		end = findFirstFile(func(file File) bool { return rounds.End != 0 && file.FirstRound >= rounds.End })
+	}
+	return first, end, err
+}
+
+// Range is the rounds from First to before End. An End of 0 means no limit, so the zero value has every round.
+type Range struct{ First, End network.Round }
+
+func (r Range) contains(round network.Round) bool {
+	return round >= r.First && (r.End == 0 || round < r.End)
+}
+
+// ExportRound writes the export of round that client.Client.ExportRound gave the archiver. proof.AuditMarketRound verifies it.
+func (a *Archive) ExportRound(ctx context.Context, output io.Writer, round network.Round) error {
+	if first, next := a.GetRounds(); round < first || round >= next {
+		return fmt.Errorf("round %d is not archived: the archive has %d rounds from round %d", round, next-first, first)
+	}
+	sequence, _, err := a.findFiles(ctx, Range{First: round})
+	if err != nil {
+		return err
+	}
+	return a.exportEntry(ctx, output, sequence, func(entries []*entry, _ []indexedAuction) int {
+		return slices.IndexFunc(entries, func(next *entry) bool { return next.Kind == kindRound && next.Round == round })
+	})
+}
+
+// ExportAuction is ExportRound for an auction, and proof.AuditAuction. For a cancelled one it writes the history, for proof.VerifyEvidence.
+func (a *Archive) ExportAuction(ctx context.Context, output io.Writer, name string) error {
+	tag, isFound := computeAuctionTag(a.origin.ArchiveID, name), false
+	err := fileSearch{a, tag, 0, a.fileCount, func(sequence uint64) error {
+		if block, err := a.findBlock(ctx, sequence, tag); err != nil || block.ref == (blockRef{}) || isFound {
+			return err
+		}
+		isFound = true
+		return a.exportEntry(ctx, output, sequence, func(_ []*entry, auctions []indexedAuction) int {
+			if index := slices.IndexFunc(auctions, func(next indexedAuction) bool { return next.Name == name }); index >= 0 {
+				return int(auctions[index].EntryIndex)
+			}
+			return -1
+		})
+	}}.visitFiles(ctx)
+	if err == nil && !isFound {
+		return fmt.Errorf("auction %.80q is not archived", name)
+	}
+	return err
+}
+
+// exportEntry writes the entry at the index that findEntry returns.
+func (a *Archive) exportEntry(ctx context.Context, output io.Writer, sequence uint64, findEntry func([]*entry, []indexedAuction) int) (err error) {
+	file, err := a.openFile(ctx, sequence)
+	if err != nil {
+		return err
+	}
+	defer annotateError(&err, sequence)
+	if err := file.loadContent(); err != nil {
+		return err
+	}
+	body, err := file.openBody(a.identities)
+	if err != nil {
+		return err
+	}
+	entries, _, entriesErr := file.readEntries(body)
+	auctions, auctionsErr := readJSON[[]indexedAuction](body, file.Auctions)
+	if err := cmp.Or(entriesErr, auctionsErr); err != nil {
+		return err
+	}
+	index := findEntry(entries, auctions)
+	if index < 0 || index >= len(entries) {
+		return errors.New("it lacks the entry that its manifest or index states")
+	}
+	return entries[index].writeExport(output)
+}

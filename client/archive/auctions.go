@@ -1,0 +1,227 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// An auction is archived with the round at which it opens or was cancelled. The gateways keep its bids for at least as long
+// as that round's, so the writer's consumer protects them too.
+
+const (
+	// maxListAge is half of the time by which an auction's opening is always ahead of the command that sets it.
+	// So a list that is this recent when a round has opened has every auction that opens at it.
+	maxListAge = 5 * time.Second
+	// openingConcurrency auctions of one round are opened at once.
+	openingConcurrency = 4
+)
+
+// auctionCursor says which auctions are in no file yet: those in Pending, and all above LastNumber.
+type auctionCursor struct {
+	LastNumber uint64   `json:"last_number"`
+	Pending    []uint64 `json:"pending,omitempty"`
+}
+
+// indexedAuction describes an entry of an auction.
+type indexedAuction struct {
+	EntryIndex      uint32        `json:"entry_index"`
+	Round           network.Round `json:"round"`
+	Name            string        `json:"name"`
+	Identity        network.Hash  `json:"identity"`
+	MayBeIncomplete bool          `json:"may_be_incomplete,omitzero"`
+}
+
+func newIndexedAuction(entryIndex uint32, described *entry) indexedAuction {
+	return indexedAuction{entryIndex, described.Round, described.auction.Name, described.auction.Identity, described.mayBeIncomplete}
+}
+
+// computeAuctionTag lets the summaries find an auction like a trader. Its block in the index is empty.
+func computeAuctionTag(archiveID network.Hash, name string) traderTag {
+	sum := digest.New("tuvalo/archive-auction/v1").AddFixed(archiveID[:]).AddVariable([]byte(name)).Sum()
+	return traderTag(sum[:])
+}
+
+// trackedAuction is an auction that is in no entry yet.
+type trackedAuction struct {
+	name string
+	// checkRound is the first round at which it may end.
+	checkRound network.Round
+	// isFinal is set once it is known to be locked or cancelled.
+	isFinal bool
+}
+
+// auctionTracker follows the market's auctions for a writer.
+type auctionTracker struct {
+	connection *client.Client
+	startRound network.Round
+	tracked    map[uint64]*trackedAuction
+	lastNumber uint64
+	listedAt   time.Time
+	// resumed is the stored cursor. cursor caches the result of getCursor.
+	resumed auctionCursor
+	cursor  *auctionCursor
+}
+
+func newAuctionTracker(ctx context.Context, a *Archive, connection *client.Client) (*auctionTracker, error) {
+	t := &auctionTracker{connection: connection, startRound: a.origin.StartRound, tracked: map[uint64]*trackedAuction{}}
+	if a.fileCount == 0 {
+		return t, nil
+	}
+	file, err := a.openFile(ctx, a.fileCount-1)
+	if err != nil {
+		return nil, err
+	}
+	t.resumed, err = readJSON[auctionCursor](file.getSummaries(), file.AuctionCursor)
+	// The first list supplies the names of the pending auctions.
+	if t.lastNumber = t.resumed.LastNumber; len(t.resumed.Pending) > 0 {
+		t.lastNumber = t.resumed.Pending[0] - 1
+	}
+	annotateError(&err, file.Sequence)
+	return t, err
+}
+
+func (t *auctionTracker) refreshList(ctx context.Context) error {
+	listedAt := time.Now()
+	added, err := t.connection.ListAuctionsAfter(ctx, t.lastNumber, false)
+	if err != nil {
+		return err
+	}
+	for _, listed := range added {
+		_, isPending := slices.BinarySearch(t.resumed.Pending, listed.Number)
+		opensBeforeStart := listed.Status == proof.AuctionLocked && listed.OpeningRound < t.startRound
+		if t.lastNumber, t.cursor = listed.Number, nil; (isPending || listed.Number > t.resumed.LastNumber) && !opensBeforeStart {
+			t.tracked[listed.Number] = &trackedAuction{name: listed.Name}
+		}
+	}
+	if t.lastNumber < t.resumed.LastNumber {
+		return fmt.Errorf("the gateways list the auctions through number %d, but the archive has seen %d", t.lastNumber, t.resumed.LastNumber)
+	}
+	if t.listedAt = listedAt; len(t.tracked) == 0 {
+		return nil
+	}
+	pending, err := t.connection.ListAuctions(ctx, true)
+	openingRounds := map[uint64]network.Round{}
+	for _, listed := range pending {
+		openingRounds[listed.Number] = listed.OpeningRound
+	}
+	// One that is no longer pending gets 0, so that takeEnded reads how it has ended.
+	for number, tracked := range t.tracked {
+		if !tracked.isFinal {
+			tracked.checkRound = openingRounds[number]
+		}
+	}
+	return err
+}
+
+// takeEnded returns the auctions to archive with round, which has opened. It waits for a lock that is overdue.
+func (t *auctionTracker) takeEnded(ctx context.Context, round network.Round) (ended []*client.Auction, _ error) {
+	if time.Since(t.listedAt) > maxListAge {
+		if err := t.refreshList(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var numbers []uint64
+	for number, tracked := range t.tracked {
+		if tracked.checkRound <= round {
+			numbers = append(numbers, number)
+		}
+	}
+	for _, number := range slices.Sorted(slices.Values(numbers)) {
+		tracked := t.tracked[number]
+		current, err := t.connection.GetAuction(ctx, tracked.name)
+		for err == nil && current.IsPending() && current.OpeningRound <= round {
+			current, err = current.WaitChange(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if tracked.checkRound, tracked.isFinal = current.OpeningRound, !current.IsPending(); current.Status == proof.AuctionCancelled {
+			tracked.checkRound = current.Changes[len(current.Changes)-1].RecordedRound
+		}
+		if tracked.checkRound > round {
+			continue
+		}
+		delete(t.tracked, number)
+		if t.cursor = nil; tracked.checkRound >= t.startRound {
+			ended = append(ended, current)
+		}
+	}
+	return ended, nil
+}
+
+func (t *auctionTracker) getCursor() auctionCursor {
+	if t.cursor == nil {
+		t.cursor = &auctionCursor{t.lastNumber, slices.Sorted(maps.Keys(t.tracked))}
+	}
+	return *t.cursor
+}
+
+func exportAuctions(ctx context.Context, connection *client.Client, opener Opener, round network.Round, ended []*client.Auction) ([]*entry, error) {
+	entries := make([]*entry, len(ended))
+	exports, ctx := errgroup.WithContext(ctx)
+	exports.SetLimit(openingConcurrency)
+	for index, auction := range ended {
+		exported := &entry{Kind: kindAuction, Round: round, auction: auction.Auction}
+		entries[index] = exported
+		exports.Go(func() error {
+			if auction.Status == proof.AuctionCancelled {
+				history, err := json.Marshal(auction.Auction)
+				exported.Kind, exported.Lines = kindCancellation, []evidenceLine{{Object: history}}
+				return err
+			}
+			opened, err := opener.OpenAuction(ctx, auction.Name)
+			if err != nil {
+				return err
+			}
+			return exported.readOpenedSets(func(output io.Writer) error { return connection.ExportAuction(ctx, output, opened) }, opened.Sets...)
+		})
+	}
+	return entries, exports.Wait()
+}
+
+func verifyCancellation(chain *network.Chain, cancellation *entry) (*proof.Auction, error) {
+	var saved proof.Auction
+	if len(cancellation.Lines) != 1 || len(cancellation.records) > 0 {
+		return nil, errors.New("expected only the history of an auction")
+	} else if err := json.Unmarshal(cancellation.Lines[0].Object, &saved); err != nil {
+		return nil, err
+	}
+	verified, _, err := saved.Verify(chain.Rewind())
+	if err == nil && verified.Status != proof.AuctionCancelled {
+		err = fmt.Errorf("auction %q is %s, expected a cancelled one", verified.Name, verified.Status)
+	}
+	return verified, err
+}
+
+// checkAuctions compares what a query reads about the file's auctions with their audited entries.
+func (f *storedFile) checkAuctions(body *io.SectionReader, entries []*entry, index map[traderTag]blockRef) error {
+	var expected []indexedAuction
+	for entryIndex, next := range entries {
+		if next.auction == nil {
+			continue
+		} else if _, isIndexed := index[computeAuctionTag(f.ArchiveID, next.auction.Name)]; !isIndexed {
+			return fmt.Errorf("its index lacks auction %q", next.auction.Name)
+		} else if next.Kind == kindAuction && next.auction.OpeningRound > next.Round {
+			return fmt.Errorf("auction %q opens at round %d, but is archived with round %d", next.auction.Name, next.auction.OpeningRound, next.Round)
+		}
+		expected = append(expected, newIndexedAuction(uint32(entryIndex), next))
+	}
+	stored, err := readJSON[[]indexedAuction](body, f.Auctions)
+	if err == nil && (!slices.Equal(stored, expected) || f.AuctionCount != uint64(len(expected))) {
+		return fmt.Errorf("its list of auctions is not the %d that the evidence shows", len(expected))
+	}
+	return err
+}

@@ -1,0 +1,138 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"filippo.io/age"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+)
+
+// fileBuilder collects the rounds of one file in memory.
+type fileBuilder struct {
+	manifest   manifest
+	entryCount uint32
+	blocks     map[traderTag][]byte
+	blocksSize int
+	auctions   []indexedAuction
+	cursor     auctionCursor
+	// Each round repeats the records of its epoch and the rosters, which the compression stores once.
+	entries    bytes.Buffer
+	compressor *zstd.Encoder
+}
+
+// newFileBuilder starts the file that follows the last one of a.
+func newFileBuilder(a *Archive) *fileBuilder {
+	_, next := a.GetRounds()
+	b := &fileBuilder{blocks: map[traderTag][]byte{}}
+	b.manifest = manifest{origin: a.origin, File: File{Sequence: a.fileCount, FirstRound: next, LastRound: next - 1}, Previous: a.lastHash}
+	b.compressor, _ = zstd.NewWriter(&b.entries, zstd.WithEncoderConcurrency(1)) // The option is valid.
+	return b
+}
+
+func (b *fileBuilder) getSize() int { return b.blocksSize + b.entries.Len() }
+
+// roundEntries is a round with the auctions that end at it. No file ends within it.
+type roundEntries struct {
+	round    *entry
+	auctions []*entry
+	// cursor holds for the following round.
+	cursor auctionCursor
+}
+
+func (b *fileBuilder) addRound(added roundEntries) error {
+	if expected := b.manifest.LastRound + 1; added.round.Round != expected {
+		return fmt.Errorf("got round %d, but the archive continues with round %d", added.round.Round, expected)
+	}
+	b.cursor = added.cursor
+	err := b.addEntry(added.round)
+	for index := 0; index < len(added.auctions) && err == nil; index++ {
+		err = b.addEntry(added.auctions[index])
+	}
+	return err
+}
+
+func (b *fileBuilder) addEntry(added *entry) error {
+	if err := json.NewEncoder(b.compressor).Encode(added); err != nil {
+		return err
+	}
+	for _, next := range added.records {
+		tag := computeTag(b.manifest.ArchiveID, next.sealed.Trader)
+		next.EntryIndex = b.entryCount
+		b.blocks[tag] = next.appendTo(b.blocks[tag])
+		b.blocksSize += recordHeaderSize + len(next.sealed.Bytes())
+	}
+	if added.auction != nil {
+		b.auctions = append(b.auctions, newIndexedAuction(b.entryCount, added))
+		b.blocks[computeAuctionTag(b.manifest.ArchiveID, added.auction.Name)] = nil
+		b.manifest.AuctionCount++
+	} else if added.mayBeIncomplete {
+		b.manifest.IncompleteRounds = append(b.manifest.IncompleteRounds, added.Round)
+	}
+	b.entryCount, b.manifest.LastRound, b.manifest.BidCount = b.entryCount+1, added.Round, b.manifest.BidCount+uint64(len(added.records))
+	return nil
+}
+
+// encodedFile is ready for the store.
+type encodedFile struct {
+	File
+	data, firstLine []byte
+}
+
+// encodeFile ends the use of b, unless it fails to read the earlier summaries from a.
+func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, recipients []age.Recipient, signer client.Credential) (*encodedFile, error) {
+	stated := &b.manifest
+	summaries, err := computeSummaries(ctx, a, stated.Sequence, b.blocks)
+	if err != nil {
+		return nil, err
+	}
+	// The buffer starts with room for the manifest, which is known last, so that the content is not copied again.
+	buffer := bytes.NewBuffer(make([]byte, maxManifestSize, 2*maxManifestSize+b.getSize()+b.getSize()/64))
+	summaryWriter := &blockWriter{output: buffer}
+	for _, level := range summaries {
+		stated.Summaries = append(stated.Summaries, writeTable(summaryWriter, level))
+	}
+	stated.AuctionCursor = summaryWriter.writeJSON(b.cursor)
+	if err := b.writeBody(buffer, recipients); err != nil {
+		return nil, err
+	}
+	content := buffer.Bytes()[maxManifestSize:]
+	stated.SummariesSize, stated.ContentSize, stated.ContentHash = summaryWriter.size, int64(len(content)), sha256.Sum256(content)
+	line, err := signLine(manifestDomain, stated, signer)
+	if err != nil {
+		return nil, err
+	} else if len(line) > maxManifestSize {
+		return nil, fmt.Errorf("manifest has %d bytes, limit %d", len(line), maxManifestSize)
+	}
+	data := buffer.Bytes()[maxManifestSize-len(line):]
+	copy(data, line)
+	return &encodedFile{stated.File, data, line}, nil
+}
+
+func (b *fileBuilder) writeBody(output io.Writer, recipients []age.Recipient) error {
+	body, closeBody := &blockWriter{output: output}, func() error { return nil }
+	if b.manifest.IsEncrypted = len(recipients) > 0; b.manifest.IsEncrypted {
+		encrypter, err := age.Encrypt(output, recipients...)
+		if err != nil {
+			return err
+		}
+		body.output, closeBody = encrypter, encrypter.Close
+	}
+	index := make(map[traderTag]blockRef, len(b.blocks))
+	for tag, block := range b.blocks {
+		index[tag] = body.writeBlock(block)
+		delete(b.blocks, tag)
+	}
+	b.manifest.Index = writeTable(body, index)
+	b.manifest.Auctions = body.writeJSON(b.auctions)
+	err := b.compressor.Close()
+	b.manifest.Entries = body.writeBlock(b.entries.Bytes())
+	return errors.Join(err, body.err, closeBody())
+}

@@ -1,0 +1,171 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	formatVersion = 1
+	headName      = "head.json"
+	// filesPerDirectory keeps a directory quick to list.
+	filesPerDirectory = 10_000
+	// maxFanOut is the number of bits in a summary's value.
+	maxFanOut = 64
+
+	// The domains differ, so that nobody can make the head of a shorter archive from one of its manifests.
+	manifestDomain = "tuvalo/archive-manifest/v1"
+	headDomain     = "tuvalo/archive-head/v1"
+)
+
+func formatFileName(sequence uint64) string {
+	return fmt.Sprintf("%06d/%012d.tuvalo", sequence/filesPerDirectory, sequence)
+}
+
+func parseFileName(name string) (sequence uint64, isValid bool) {
+	_, err := fmt.Sscanf(name, "%d/%d.tuvalo", new(uint64), &sequence)
+	return sequence, err == nil && name == formatFileName(sequence)
+}
+
+// origin is the same in the head and all manifests of an archive.
+type origin struct {
+	FormatVersion int `json:"format_version"`
+	// ArchiveID is random, so that no file of another archive can replace one of this.
+	ArchiveID  network.Hash  `json:"archive_id"`
+	MarketID   network.Hash  `json:"market_id"`
+	StartRound network.Round `json:"start_round"`
+	// FanOut is the number of parts that a summary covers.
+	FanOut uint64 `json:"fan_out"`
+}
+
+func (o origin) checkSupported(chain *network.Chain) error {
+	switch {
+	case o.FormatVersion != formatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", o.FormatVersion, formatVersion)
+	case o.MarketID != chain.MarketID:
+		return fmt.Errorf("the archive is of the market with ID %s, not of market %q of this network", o.MarketID, chain.GetMarketName())
+	case o.FanOut < 2 || o.FanOut > maxFanOut:
+		return fmt.Errorf("fan_out is %d, expected 2 to %d", o.FanOut, maxFanOut)
+	}
+	return nil
+}
+
+// File describes one file of an archive.
+type File struct {
+	Sequence   uint64        `json:"sequence"`
+	FirstRound network.Round `json:"first_round"`
+	LastRound  network.Round `json:"last_round"`
+	BidCount   uint64        `json:"bid_count"`
+	// AuctionCount includes cancelled auctions.
+	AuctionCount uint64 `json:"auction_count"`
+	// IncompleteRounds may lack acknowledged bids, after a recovery of the gateways.
+	IncompleteRounds []network.Round `json:"incomplete_rounds,omitempty"`
+	IsEncrypted      bool            `json:"encrypted"`
+}
+
+// GetName returns the file's name in its store.
+func (f File) GetName() string { return formatFileName(f.Sequence) }
+
+type manifest struct {
+	origin
+	File
+	// Previous is the SHA-256 of the previous file's first line, and zero in file 0.
+	Previous network.Hash `json:"previous"`
+	// The content is all that follows the first line: the summaries, and then the body.
+	SummariesSize int64        `json:"summaries_size"`
+	ContentSize   int64        `json:"content_size"`
+	ContentHash   network.Hash `json:"content_hash"`
+	// Summaries is indexed by level.
+	Summaries []blockRef `json:"summaries"`
+	// AuctionCursor is among the summaries, and the others are in the body.
+	AuctionCursor blockRef `json:"auction_cursor"`
+	Index         blockRef `json:"index"`
+	Entries       blockRef `json:"entries"`
+	Auctions      blockRef `json:"auctions"`
+}
+
+// head is written after each file, so a crash can leave it one file behind.
+type head struct {
+	origin
+	FileCount uint64       `json:"file_count"`
+	LastFile  network.Hash `json:"last_file"`
+	// RosterChanges show the exchange's root keys to a reader that has only the network file.
+	RosterChanges []network.RosterChange `json:"roster_changes,omitempty"`
+}
+
+// signedLine is a manifest or a head with the signature of the exchange's credential.
+type signedLine struct {
+	Statement json.RawMessage   `json:"statement"`
+	Signer    network.Identity  `json:"signer"`
+	Grant     string            `json:"grant,omitempty"`
+	Signature network.Signature `json:"signature"`
+}
+
+func (l *signedLine) computeDigest(domain string) network.Hash {
+	return digest.New(domain).AddVariable(l.Statement).AddFixed(l.Signer[:]).AddVariable([]byte(l.Grant)).Sum()
+}
+
+func signLine(domain string, statement any, signer client.Credential) ([]byte, error) {
+	encoded, err := json.Marshal(statement)
+	if err != nil {
+		return nil, err
+	}
+	line := signedLine{Statement: encoded, Signer: network.GetIdentity(signer.Key), Grant: signer.SignedGrant}
+	line.Signature = network.Sign(signer.Key, line.computeDigest(domain))
+	encoded, err = json.Marshal(line)
+	return append(encoded, '\n'), err
+}
+
+// parseLine accepts only the bytes that signLine would write. The caller then checks that the signer acts for the exchange.
+func parseLine(domain string, data []byte, statement any) (line signedLine, _ error) {
+	if err := json.Unmarshal(data, &line); err != nil {
+		return line, fmt.Errorf("its first line was altered: %w", err)
+	}
+	if canonical, err := json.Marshal(line); err != nil || !bytes.Equal(append(canonical, '\n'), data) || !line.Signer.Verify(line.computeDigest(domain), line.Signature) {
+		return line, errors.New("its first line was altered: the signature does not match")
+	}
+	return line, json.Unmarshal(line.Statement, statement)
+}
+
+// signerChecker accepts each root key that the exchange has had, and their credentials that may read bids, also after their expiry.
+type signerChecker struct {
+	marketID network.Hash
+	roots    []network.Identity
+	// grants maps each verified grant to its holder.
+	grants sync.Map
+}
+
+func newSignerChecker(chain *network.Chain) *signerChecker {
+	checker := &signerChecker{marketID: chain.MarketID, roots: []network.Identity{chain.Genesis.Exchange}}
+	for _, change := range chain.GetChangesAfter(0) {
+		if root := change.Roster.Exchange; root != (network.Identity{}) {
+			checker.roots = append(checker.roots, root)
+		}
+	}
+	return checker
+}
+
+func (c *signerChecker) checkSigner(line signedLine) error {
+	if holder, _ := c.grants.Load(line.Grant); holder == line.Signer || (line.Grant == "" && slices.Contains(c.roots, line.Signer)) {
+		return nil
+	}
+	if line.Grant != "" {
+		grant, err := credential.VerifyPastGrant(line.Grant, c.roots, c.marketID)
+		if err != nil {
+			return err
+		} else if network.Identity(grant.ID) == line.Signer && grant.Allows(client.ScopeReadBids) {
+			c.grants.Store(line.Grant, line.Signer)
+			return nil
+		}
+	}
+	return fmt.Errorf("signer %s is neither a root key of the exchange nor its credential with the scope %s", line.Signer, client.ScopeReadBids)
+}

@@ -1,0 +1,103 @@
+package archive
+
+import (
+	"context"
+	"math/bits"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// The summaries are a tree over the files, so that a query reads only the branches that have its trader.
+// A summary of level k covers FanOut^k files, starts at a multiple of that, and is stored in the last of them.
+// Bit i of a trader's value is set if the trader is in the i-th summary of level k-1 below it. At level 0 the value is 1.
+//
+// A summary is computed from stored ones, which are not encrypted. So a writer needs neither an identity nor any local state.
+type summary = map[traderTag]uint64
+
+// readConcurrency hides the round trips to a bucket.
+const readConcurrency = 32
+
+// countSummaryLevels returns the number of summaries in a file.
+func countSummaryLevels(sequence, fanOut uint64) (count int) {
+	count = 1
+	for rest := sequence + 1; rest > 0 && fanOut > 1 && rest%fanOut == 0; rest /= fanOut {
+		count++
+	}
+	return count
+}
+
+// computeSummaries returns, by level, those of the file sequence. tags is the index of that file.
+func computeSummaries[T any](ctx context.Context, a *Archive, sequence uint64, tags map[traderTag]T) ([]summary, error) {
+	summaries, fanOut := []summary{{}}, a.origin.FanOut
+	for tag := range tags {
+		summaries[0][tag] = 1
+	}
+	for level, span := 1, uint64(1); level < countSummaryLevels(sequence, fanOut); level, span = level+1, span*fanOut {
+		children := make([]summary, fanOut)
+		children[fanOut-1] = summaries[level-1]
+		var reads errgroup.Group
+		reads.SetLimit(readConcurrency)
+		for position := range fanOut - 1 {
+			reads.Go(func() error {
+				file, err := a.openFile(ctx, sequence-(fanOut-1-position)*span)
+				if err == nil {
+					children[position], err = readTable[uint64](file.getSummaries(), file.Summaries[level-1])
+					annotateError(&err, file.Sequence)
+				}
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return nil, err
+		}
+		merged := summary{}
+		for position, child := range children {
+			for tag := range child {
+				merged[tag] |= 1 << position
+			}
+		}
+		summaries = append(summaries, merged)
+	}
+	return summaries, nil
+}
+
+// fileSearch finds the files from first to before end that may have bids of one trader.
+type fileSearch struct {
+	*Archive
+	tag        traderTag
+	first, end uint64
+	visit      func(sequence uint64) error
+}
+
+// visitFiles divides the archive into the largest complete branches.
+func (s fileSearch) visitFiles(ctx context.Context) error {
+	for start := uint64(0); start < s.end; {
+		level, span := 0, uint64(1)
+		for span*s.origin.FanOut <= s.fileCount-start {
+			level, span = level+1, span*s.origin.FanOut
+		}
+		if err := s.visitBranch(ctx, level, start, span); err != nil {
+			return err
+		}
+		start += span
+	}
+	return nil
+}
+
+func (s fileSearch) visitBranch(ctx context.Context, level int, start, span uint64) error {
+	if start >= s.end || start+span <= s.first {
+		return nil
+	} else if level == 0 {
+		return s.visit(start)
+	}
+	file, err := s.openFile(ctx, start+span-1)
+	if err != nil {
+		return err
+	}
+	children, err := findValue[uint64](file.getSummaries(), file.Summaries[level], s.tag)
+	annotateError(&err, file.Sequence)
+	for span /= s.origin.FanOut; children != 0 && err == nil; children &= children - 1 {
+		err = s.visitBranch(ctx, level-1, start+uint64(bits.TrailingZeros64(children))*span, span)
+	}
+	return err
+}

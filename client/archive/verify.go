@@ -1,0 +1,201 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// verifyConcurrency files are in memory at once, so that the next is read while one is audited.
+const verifyConcurrency = 2
+
+// VerifyOptions limit the work of Verify. The zero value checks everything.
+type VerifyOptions struct {
+	// Rounds selects the files that hold any of them.
+	Rounds Range
+	// SkipsBids checks only that the files are those that the archiver wrote. That needs no identity and no pairing.
+	SkipsBids bool
+}
+
+// Report describes the files that Verify has checked.
+type Report struct {
+	FileCount    uint64        `json:"file_count"`
+	FirstRound   network.Round `json:"first_round"`
+	LastRound    network.Round `json:"last_round"`
+	BidCount     uint64        `json:"bid_count"`
+	AuctionCount uint64        `json:"auction_count"`
+	// LastFileHash covers that file and all before it.
+	LastFileHash         network.Hash `json:"last_file_hash"`
+	IncompleteRoundCount uint64       `json:"incomplete_round_count"`
+	// UnanchoredRoundCount includes the closing rounds of auctions. It is nil with SkipsBids.
+	UnanchoredRoundCount *uint64 `json:"unanchored_round_count,omitempty"`
+}
+
+// Verify fails if a file is missing, truncated or changed, if the files leave out a round, if a round is not what its evidence
+// shows, or if a query would give another answer than an audit of the rounds. Only the head shows that the last files are missing.
+// So compare the report's LastRound with the round that the archive should have reached.
+func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Report, _ error) {
+	first, end, err := a.findFiles(ctx, options.Rounds)
+	if err == nil {
+		err = a.checkNoLaterFile(ctx)
+	}
+	var previousHash network.Hash
+	expectedRound := a.origin.StartRound
+	if err == nil && first > 0 {
+		var previous *storedFile
+		if previous, err = a.openFile(ctx, first-1); err == nil {
+			previousHash, expectedRound = previous.hash, previous.LastRound+1
+		}
+	}
+	if err != nil {
+		return report, err
+	}
+	var unanchoredCount atomic.Uint64
+	err = pipeline.Run(ctx, verifyConcurrency, func(ctx context.Context, submit pipeline.SubmitFunc[*storedFile]) (err error) {
+		for sequence := first; sequence < end && err == nil; sequence++ {
+			err = submit(func() (*storedFile, error) { return a.verifyFile(ctx, sequence, options.SkipsBids, &unanchoredCount) })
+		}
+		return err
+	}, func(file *storedFile) error {
+		if file.Previous != previousHash || file.FirstRound != expectedRound || file.LastRound < file.FirstRound {
+			return fmt.Errorf("file %s, with rounds %d to %d, does not continue the file before it at round %d", file.GetName(), file.FirstRound, file.LastRound, expectedRound)
+		}
+		if previousHash, expectedRound = file.hash, file.LastRound+1; report.FileCount == 0 {
+			report.FirstRound = file.FirstRound
+		}
+		report.FileCount, report.LastRound, report.LastFileHash = report.FileCount+1, file.LastRound, file.hash
+		report.BidCount += file.BidCount
+		report.AuctionCount += file.AuctionCount
+		report.IncompleteRoundCount += uint64(len(file.IncompleteRounds))
+		return nil
+	})
+	if !options.SkipsBids {
+		report.UnanchoredRoundCount = new(unanchoredCount.Load())
+	}
+	return report, err
+}
+
+// checkNoLaterFile finds a gap behind an old head. A running writer adds files, but leaves no gap.
+func (a *Archive) checkNoLaterFile(ctx context.Context) error {
+	count, err := a.countListedFiles(ctx)
+	for sequence := a.fileCount; sequence < count && err == nil; sequence++ {
+		if _, err = a.openFile(ctx, sequence); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("the archive has a gap before file %s: %w", formatFileName(count-1), err)
+		}
+	}
+	return err
+}
+
+func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids bool, unanchoredCount *atomic.Uint64) (_ *storedFile, err error) {
+	file, err := a.openFile(ctx, sequence)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the archive has a gap: %w", err)
+	} else if err != nil {
+		return nil, err
+	}
+	defer annotateError(&err, sequence)
+	if err := file.loadContent(); err != nil || skipsBids {
+		return file, err
+	}
+	body, err := file.openBody(a.identities)
+	if err != nil {
+		return nil, err
+	}
+	entries, index, err := file.readEntries(body)
+	if err == nil {
+		err = a.checkSummaries(ctx, file, index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	audits, ctx := errgroup.WithContext(ctx)
+	audits.SetLimit(runtime.GOMAXPROCS(0))
+	for _, next := range entries {
+		audits.Go(func() error {
+			sets, err := a.auditEntry(ctx, next)
+			if err != nil {
+				return fmt.Errorf("%s entry of round %d: %w", next.Kind, next.Round, err)
+			}
+			for _, set := range sets {
+				if next.mayBeIncomplete = next.mayBeIncomplete || set.SignedRoot.MayBeIncomplete; !set.Opening.Anchored {
+					unanchoredCount.Add(1)
+				}
+			}
+			return nil
+		})
+	}
+	if err := audits.Wait(); err != nil {
+		return nil, err
+	}
+	var marked []network.Round
+	for _, next := range entries {
+		if next.mayBeIncomplete && next.Kind == kindRound {
+			marked = append(marked, next.Round)
+		}
+	}
+	if !slices.Equal(marked, file.IncompleteRounds) {
+		return nil, fmt.Errorf("its manifest lists %d incomplete rounds, which are not the %d that the evidence shows", len(file.IncompleteRounds), len(marked))
+	}
+	return file, file.checkAuctions(body, entries, index)
+}
+
+func (a *Archive) checkSummaries(ctx context.Context, file *storedFile, index map[traderTag]blockRef) error {
+	expected, err := computeSummaries(ctx, a, file.Sequence, index)
+	for level := 0; level < len(expected) && err == nil; level++ {
+		var stored summary
+		if stored, err = readTable[uint64](file.getSummaries(), file.Summaries[level]); err == nil && !maps.Equal(stored, expected[level]) {
+			err = fmt.Errorf("its summary of level %d does not list the traders that have bids", level)
+		}
+	}
+	return err
+}
+
+// auditEntry returns the entry's bid sets, and sets its auction. It also checks that each record gives a query the audited result.
+func (a *Archive) auditEntry(ctx context.Context, audited *entry) (sets []*proof.Audit, _ error) {
+	var index int
+	checkRecord := func(expected proof.AuditedBid) error {
+		if index >= len(audited.records) {
+			return fmt.Errorf("the evidence holds more than the %d indexed bids", len(audited.records))
+		}
+		stored := &audited.records[index]
+		opened, err := stored.openBid()
+		if err == nil && (stored.BidIndex != uint32(index) || opened.Hash != expected.Hash || opened.ReceivedAt != expected.ReceivedAt ||
+			opened.Invalid != expected.Invalid || !bytes.Equal(opened.Payload, expected.Payload)) {
+			err = fmt.Errorf("the record of bid %s at index %d has another index, time, status or payload than the evidence shows", opened.ID, index)
+		}
+		index++
+		return err
+	}
+	err := pipeOutput(audited.writeExport, func(export io.Reader) (err error) {
+		switch audited.Kind {
+		case kindCancellation:
+			audited.auction, err = verifyCancellation(a.chain, audited)
+			return err
+		case kindAuction:
+			audit, err := proof.AuditAuction(ctx, a.chain, export, checkRecord)
+			if err == nil {
+				audited.auction, sets = audit.Auction, audit.Sets
+			}
+			return err
+		}
+		audit, err := proof.AuditMarketRound(ctx, a.chain, export, checkRecord)
+		if sets = append(sets, audit); err == nil && audit.Round != audited.Round {
+			return fmt.Errorf("its evidence is of round %d", audit.Round)
+		}
+		return err
+	})
+	return sets, err
+}

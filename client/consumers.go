@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// ErrUnknownConsumer means that the market has no consumer with the name.
+var ErrUnknownConsumer = errors.New("no such consumer")
+
+// Consumer is a named reader of a market. The gateways expire no round from NextRound on.
+type Consumer struct {
+	Name      string        `json:"name"`
+	NextRound network.Round `json:"next_round"`
+	// LagRoundCount is the number of opened rounds from NextRound on.
+	LagRoundCount uint64 `json:"lag_rounds"`
+}
+
+// DecodeConsumer converts an element of a node's status.
+func DecodeConsumer(message *tuvalov1.Consumer) Consumer {
+	return Consumer{message.GetName(), network.Round(message.GetNextRound()), message.GetLagRoundCount()}
+}
+
+// ListConsumers returns the market's consumers by name. Like every call about consumers, it needs ScopeReadBids.
+func (e *Exchange) ListConsumers(ctx context.Context) ([]Consumer, error) {
+	list, err := e.fetchConsumers(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the consumers: %w", err)
+	}
+	return convert.Map(list.GetConsumers(), DecodeConsumer), nil
+}
+
+// AddConsumer registers name at the round first or, if that is 0, at the oldest retained one. A consumer that exists keeps its position.
+func (e *Exchange) AddConsumer(ctx context.Context, name string, first network.Round) (Consumer, error) {
+	if err := network.CheckConsumerName(name); err != nil {
+		return Consumer{}, err
+	}
+	list, err := e.fetchConsumers(ctx)
+	var progress Progress
+	startsWithOldest := first == 0
+	if err == nil && startsWithOldest {
+		progress, err = e.client.GetProgress(ctx)
+	}
+	for err == nil && findConsumer(list, name) == nil {
+		if startsWithOldest {
+			first = max(progress.FirstScheduledRound, network.Round(list.GetExpiredRound()+1))
+		}
+		switch {
+		case startsWithOldest && progress.FirstScheduledRound == 0:
+			err = errors.New("the network has not scheduled a round yet")
+		case uint64(first) <= list.GetExpiredRound():
+			err = fmt.Errorf("round %d has expired; the first retained round is %d", first, list.GetExpiredRound()+1)
+		case len(list.GetConsumers()) >= network.MaxConsumerCount:
+			err = fmt.Errorf("the market has %d consumers, which is the limit", len(list.GetConsumers()))
+		default:
+			request := &tuvalov1.AddConsumerRequest{Name: name, NextRound: uint64(first), RemovalCount: list.GetRemovalCount()}
+			list, err = callConsumers(ctx, e, callForChange, request, tuvalov1connect.ConsumerServiceClient.AddConsumer)
+		}
+	}
+	if err != nil {
+		return Consumer{}, fmt.Errorf("add consumer %s: %w", name, err)
+	}
+	return DecodeConsumer(findConsumer(list, name)), nil
+}
+
+// RemoveConsumer lets the rounds expire that name has not passed, and ends its lease.
+func (e *Exchange) RemoveConsumer(ctx context.Context, name string) error {
+	list, err := e.fetchConsumers(ctx)
+	if err == nil && findConsumer(list, name) == nil {
+		err = ErrUnknownConsumer
+	}
+	for err == nil && findConsumer(list, name) != nil {
+		request := &tuvalov1.RemoveConsumerRequest{Name: name, RemovalCount: list.GetRemovalCount()}
+		list, err = callConsumers(ctx, e, callForChange, request, tuvalov1connect.ConsumerServiceClient.RemoveConsumer)
+	}
+	if err != nil {
+		return fmt.Errorf("remove consumer %.80q: %w", name, err)
+	}
+	return nil
+}
+
+func findConsumer(list *tuvalov1.ConsumerList, name string) *tuvalov1.Consumer {
+	for _, consumer := range list.GetConsumers() {
+		if consumer.GetName() == name {
+			return consumer
+		}
+	}
+	return nil
+}
+
+func (e *Exchange) fetchConsumers(ctx context.Context) (*tuvalov1.ConsumerList, error) {
+	return callConsumers(ctx, e, callNodes, &tuvalov1.ListConsumersRequest{}, tuvalov1connect.ConsumerServiceClient.ListConsumers)
+}
+
+// callConsumers sends one request of ConsumerService, all of whose responses have a list.
+func callConsumers[Request, Response any, Message interface {
+	*Response
+	GetList() *tuvalov1.ConsumerList
+}](ctx context.Context, e *Exchange, call callFunc[*tuvalov1.ConsumerList], message *Request,
+	send func(tuvalov1connect.ConsumerServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+) (*tuvalov1.ConsumerList, error) {
+	plan := callPlan{listNodes: e.client.nodes.listGateways}
+	list, err := callAuthorized(ctx, e, call, plan, func(ctx context.Context, gateway *endpoint) (*tuvalov1.ConsumerList, error) {
+		request, err := newAuthorizedRequest(e, gateway, message)
+		if err != nil {
+			return nil, err
+		}
+		response, err := send(gateway.consumers, ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return Message(response.Msg).GetList(), nil
+	})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		err = fmt.Errorf("consumers need gateways with data format 5: %w", err)
+	}
+	return list, err
+}

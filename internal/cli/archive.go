@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+
+	"github.com/tuvalo-exchange/tuvalo/client/archive"
+	"github.com/tuvalo-exchange/tuvalo/client/evidence"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func newArchiveCommand() *cobra.Command {
+	return newGroup("archive", "Keep every bid with its evidence for years, and verify and query those records",
+		newArchiveRunCommand(), newArchiveVerifyCommand(), newArchiveQueryCommand(), newArchiveExportCommand())
+}
+
+// storeFlags are those of every command of the group.
+type storeFlags struct {
+	location    string
+	ignoresHead bool
+}
+
+func (f *storeFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.location, "store", "", "the archive's `URL`: file:///DIRECTORY, or s3://BUCKET/PREFIX with the optional parameters endpoint and region")
+	command.Flags().BoolVar(&f.ignoresHead, "ignore-head", false, "take the last file in the store for the archive's last, if head.json or the files that it counts are lost")
+	requireFlags(command, "store")
+}
+
+func (f *storeFlags) openArchive(ctx context.Context, store archive.Store, chain *network.Chain, identities []age.Identity) (*archive.Archive, error) {
+	opened, err := archive.Open(ctx, store, chain, archive.Options{Identities: identities, IgnoresHead: f.ignoresHead})
+	if errors.Is(err, archive.ErrNoHead) {
+		err = fmt.Errorf("%w; restore it, or give --ignore-head", err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.location, err)
+	}
+	return opened, nil
+}
+
+// attachArchive adds the flags of a command that reads an archive, and contacts no node.
+func attachArchive(command *cobra.Command, run func(*archive.Archive, *network.Chain, []string) error) *cobra.Command {
+	var flags storeFlags
+	flags.addFlags(command)
+	loadChain := addVerifierFlags(command)
+	identityPaths := command.Flags().StringArray("identity", nil, "decrypt with the age identities in `FILE` (repeatable)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		chain, chainErr := loadChain()
+		identities, identityErr := loadIdentities(*identityPaths)
+		store, storeErr := archive.OpenStore(flags.location)
+		if err := errors.Join(chainErr, identityErr, storeErr); err != nil {
+			return err
+		}
+		opened, err := flags.openArchive(command.Context(), store, chain, identities)
+		if err == nil {
+			err = run(opened, chain, arguments)
+		}
+		if errors.Is(err, archive.ErrEncrypted) {
+			err = fmt.Errorf("%w; give --identity", err)
+		}
+		return err
+	}
+	return command
+}
+
+func loadIdentities(paths []string) (identities []age.Identity, _ error) {
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, fmt.Errorf("--identity: %w", err)
+		}
+		parsed, err := age.ParseIdentities(file)
+		if file.Close(); err != nil {
+			return nil, fmt.Errorf("--identity %s: %w", path, err)
+		}
+		identities = append(identities, parsed...)
+	}
+	return identities, nil
+}
+
+// addTimeRangeFlags adds --from and --to. The result returns the rounds whose trigger times are in that range.
+func addTimeRangeFlags(command *cobra.Command) func(*network.Genesis) (archive.Range, error) {
+	command.Flags().String("from", "", "only rounds that are due at or after this `TIME`: RFC 3339, a date in UTC, or a round")
+	command.Flags().String("to", "", "only rounds that are due before this `TIME`")
+	return func(genesis *network.Genesis) (archive.Range, error) {
+		first, firstErr := readRoundFlag(command, genesis, "from")
+		end, endErr := readRoundFlag(command, genesis, "to")
+		if err := errors.Join(firstErr, endErr); err != nil {
+			return archive.Range{}, err
+		} else if end != 0 && end < first {
+			return archive.Range{}, errors.New("--to is before --from")
+		}
+		return archive.Range{First: first, End: end}, nil
+	}
+}
+
+// readRoundFlag returns 0 if the flag is not given.
+func readRoundFlag(command *cobra.Command, genesis *network.Genesis, name string) (network.Round, error) {
+	if !command.Flags().Changed(name) {
+		return 0, nil
+	}
+	round, err := parseOfflineRound(genesis, command.Flag(name).Value.String())
+	if err != nil {
+		return 0, fmt.Errorf("--%s: %w", name, err)
+	}
+	return round, nil
+}
+
+// parseOfflineRound returns the round with the number text, or the first that is not due before that date or time.
+func parseOfflineRound(genesis *network.Genesis, text string) (network.Round, error) {
+	selector, err := parseRoundSelector(text)
+	if date, dateErr := time.Parse(time.DateOnly, text); dateErr == nil {
+		selector, err = roundSelector{instant: &date}, nil
+	}
+	switch {
+	case err != nil || selector.dependsOnNow():
+		return 0, fmt.Errorf("%.80q is not a time like 2030-01-31T14:00:00Z, a date like 2030-01-31, or a round's number", text)
+	case selector.instant != nil:
+		return genesis.GetDueRound(selector.instant.Add(-time.Nanosecond)) + 1, nil
+	}
+	return network.Round(selector.number), genesis.CheckRound(network.Round(selector.number))
+}
+
+func newArchiveVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "verify", Short: "Check offline that an archive has no gap or change, and audit its rounds", Args: cobra.NoArgs,
+		Long: "Audits every round as \"round audit\" does, and checks the indexes that a query uses. Only head.json shows that the last files\n" +
+			"were removed, and an old copy of it can hide that. So give --through, with a time that the archive must have reached.",
+		Example: "  tuvalo archive verify --store file:///srv/archive --identity archive.age --through 2030-02-01 --network network.json",
+	}
+	readRange := addTimeRangeFlags(command)
+	command.Flags().String("through", "", "also fail unless the archive has the first round that is not due before this `TIME`")
+	skipsBids := command.Flags().Bool("files-only", false, "check only that the files are all those that \"archive run\" wrote, which needs no --identity")
+	return attachArchive(command, func(opened *archive.Archive, chain *network.Chain, _ []string) error {
+		rounds, rangeErr := readRange(chain.Genesis)
+		through, throughErr := readRoundFlag(command, chain.Genesis, "through")
+		if err := errors.Join(rangeErr, throughErr); err != nil {
+			return err
+		}
+		if first, next := opened.GetRounds(); through != 0 && (through >= next || through < first) {
+			return fmt.Errorf("the archive lacks round %d: it has %s", through, describeArchivedRounds(chain.Genesis, first, next))
+		}
+		report, err := opened.Verify(command.Context(), archive.VerifyOptions{Rounds: rounds, SkipsBids: *skipsBids})
+		if err != nil {
+			return err
+		} else if first, next := opened.GetRounds(); report.FileCount == 0 {
+			return fmt.Errorf("found no file to verify: the archive has %s", describeArchivedRounds(chain.Genesis, first, next))
+		}
+		audit := "the bids were not audited"
+		if report.UnanchoredRoundCount != nil {
+			audit = fmt.Sprintf("%d rounds are not anchored", *report.UnanchoredRoundCount)
+		}
+		return printResult(command, report, "valid: %d files with %d bids and %d auctions in %s\n%d rounds may be incomplete, and %s\nthe last file's hash is %s",
+			report.FileCount, report.BidCount, report.AuctionCount, describeArchivedRounds(chain.Genesis, report.FirstRound, report.LastRound+1),
+			report.IncompleteRoundCount, audit, report.LastFileHash)
+	})
+}
+
+func describeArchivedRounds(genesis *network.Genesis, first, next network.Round) string {
+	if first == next {
+		return "no round yet"
+	}
+	return fmt.Sprintf("rounds %d to %d, due from %s to %s", first, next-1, formatTime(genesis.GetTriggerTime(first)), formatTime(genesis.GetTriggerTime(next-1)))
+}
+
+func newArchiveExportCommand() *cobra.Command {
+	command := &cobra.Command{Use: "export N|TIME", Short: "Write an archived round or auction as \"round export\" or \"auction export\" does", Args: cobra.MaximumNArgs(1)}
+	auctionName := command.Flags().String("auction", "", "write the auction `NAME` instead of a round or, if that was cancelled, its history")
+	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")
+	return attachArchive(command, func(opened *archive.Archive, chain *network.Chain, arguments []string) error {
+		write := func(output io.Writer) error { return opened.ExportAuction(command.Context(), output, *auctionName) }
+		if (*auctionName != "") == (len(arguments) > 0) {
+			return errors.New("give either a round or --auction NAME")
+		} else if len(arguments) > 0 {
+			round, err := parseOfflineRound(chain.Genesis, arguments[0])
+			if err != nil {
+				return err
+			}
+			write = func(output io.Writer) error { return opened.ExportRound(command.Context(), output, round) }
+		}
+		if *outputPath == "" {
+			return write(command.OutOrStdout())
+		}
+		return evidence.SaveFile(command.Context(), chain, *outputPath, evidence.ExportPermissions, write)
+	})
+}

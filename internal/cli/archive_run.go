@@ -1,0 +1,203 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/client/archive"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// lastFileTimeout bounds the write of the unfinished file at an exit. The next run repeats its rounds if that fails.
+const lastFileTimeout = 30 * time.Second
+
+// archiveRun is one run of "archive run".
+type archiveRun struct {
+	*session
+	storeFlags
+	from, consumerName string
+	recipients         []string
+	isLast             func() bool
+
+	store   archive.Store
+	options archive.WriterOptions
+}
+
+func newArchiveRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "run", Short: "Write every round and auction with its evidence to a directory or an S3 bucket", Args: cobra.NoArgs,
+		Long: "Continues the archive in the store, or starts one with the oldest retained round. It registers a consumer, so no round expires\n" +
+			"before it is archived. It keeps no other state, and a second run with the same store is a standby.\n" +
+			"Whoever can read the files can read the bids, unless you give --recipient.",
+		Example: "  tuvalo archive run --store s3://records/tuvalo --recipient age1... --network network.json --key service.key",
+	}
+	r, flags := &archiveRun{isLast: addCountFlag(command)}, command.Flags()
+	r.addFlags(command)
+	flags.StringVar(&r.from, "from", "", "the first `ROUND` of a new archive: N, +N, latest or a time (default: the oldest retained one)")
+	flags.StringVar(&r.consumerName, "consumer", "archive", "the `NAME` of the consumer, which each store needs for itself")
+	flags.StringArrayVar(&r.recipients, "recipient", nil, "encrypt the bids to this age `RECIPIENT` (repeatable)")
+	flags.DurationVar(&r.options.FileDuration, "file-duration", archive.DefaultFileDuration, "end a file after this time of rounds, or at 64 MiB")
+	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true, archivesRounds: true, outlastsOutages: true, beforeConnect: r.parseFlags},
+		func(*session, []string) error { return ignoreInterrupt(command, r.run()) })
+}
+
+func (r *archiveRun) parseFlags(s *session) (err error) {
+	if r.session = s; r.options.FileDuration <= 0 {
+		return fmt.Errorf("--file-duration is %s, expected a positive duration", r.options.FileDuration)
+	}
+	for _, text := range r.recipients {
+		parsed, err := age.ParseRecipients(strings.NewReader(text)) //nolint:staticcheck // It also takes post-quantum recipients, and the exchange chooses.
+		if err != nil {
+			// The cause would quote the text, which may be a private key.
+			return errors.New(`--recipient is not an age recipient, expected the "age1..." that age-keygen prints`)
+		}
+		r.options.Recipients = append(r.options.Recipients, parsed...)
+	}
+	if r.command.Flags().Changed("from") {
+		if _, err := parseRoundSelector(r.from); err != nil {
+			return err
+		}
+	}
+	r.store, err = archive.OpenStore(r.location)
+	return errors.Join(err, network.CheckConsumerName(r.consumerName))
+}
+
+// openExisting returns nil if the store is empty.
+func (r *archiveRun) openExisting() (*archive.Archive, error) {
+	existing, err := r.openArchive(r.ctx, r.store, r.client.GetChain(), nil)
+	if errors.Is(err, archive.ErrEmpty) {
+		return nil, nil
+	}
+	return existing, err
+}
+
+func (r *archiveRun) run() error {
+	service, err := r.connectService()
+	if err != nil {
+		return err
+	}
+	r.options.GetCredential, r.options.GetChain = service.getCredential, r.client.GetChain
+	start, err := r.registerConsumer(service)
+	if err != nil {
+		return err
+	}
+	return r.holdConsumer(service, r.consumerName, func(ctx context.Context, lease *client.ConsumerLease) error {
+		warnings := rate.Sometimes{Interval: outageNoteInterval}
+		r.options.OnRetry = func(err error) { warnings.Do(func() { printNote(r.command, "warning: retrying the store: %v", err) }) }
+		r.options.OnStored = func(file archive.File) {
+			lease.Advance(file.LastRound + 1)
+			// The archive matters more than a reader of the progress.
+			_ = printResult(r.command, file, "%s  rounds %d to %d  %d auctions  %d bids", file.GetName(), file.FirstRound, file.LastRound, file.AuctionCount, file.BidCount)
+			if len(file.IncompleteRounds) > 0 {
+				printNote(r.command, "warning: %d of these rounds may lack acknowledged bids, after a recovery of the gateways", len(file.IncompleteRounds))
+			}
+		}
+		writer, err := r.openWriter(lease.GetNextRound(), start)
+		if err != nil {
+			return err
+		}
+		lease.Advance(writer.GetNextRound())
+		return r.writeRounds(ctx, service, writer)
+	})
+}
+
+// registerConsumer returns the round at which an empty store may start an archive, or 0 if it may not.
+func (r *archiveRun) registerConsumer(service *serviceExchange) (start network.Round, _ error) {
+	existing, err := r.openExisting()
+	if err != nil {
+		return 0, err
+	} else if existing != nil {
+		_, start = existing.GetRounds()
+	} else if r.from != "" {
+		selector, _ := parseRoundSelector(r.from) // parseFlags has checked it.
+		if start, err = r.resolveStart(selector, r.startedAt); err != nil {
+			return 0, err
+		}
+	}
+	var consumers []client.Consumer
+	var consumer client.Consumer
+	err = service.callWithRenewal(func(exchange *client.Exchange) (err error) {
+		if consumers, err = exchange.ListConsumers(r.ctx); err == nil {
+			consumer, err = exchange.AddConsumer(r.ctx, r.consumerName, start)
+		}
+		return err
+	})
+	if start == 0 && !slices.ContainsFunc(consumers, func(other client.Consumer) bool { return other.Name == r.consumerName }) {
+		start = consumer.NextRound
+	}
+	return start, err
+}
+
+// openWriter reads the store again, because the previous holder has written to it. position is the consumer's.
+func (r *archiveRun) openWriter(position, start network.Round) (*archive.Writer, error) {
+	existing, err := r.openExisting()
+	switch {
+	case err != nil:
+		return nil, err
+	case existing == nil && position != start:
+		return nil, fmt.Errorf("the store is empty, but consumer %s exists at round %d; check --store, or start a new archive with --from %[2]d or another --consumer",
+			r.consumerName, position)
+	case existing == nil:
+		return archive.Create(r.ctx, r.store, start, r.options)
+	}
+	if _, next := existing.GetRounds(); next < position {
+		return nil, fmt.Errorf("the archive ends before round %d, but consumer %s has passed round %d, so files are lost or another store uses that consumer; "+
+			"to archive those rounds again, give another --consumer", next, r.consumerName, position-1)
+	}
+	return existing.NewWriter(r.ctx, r.options)
+}
+
+// writeRounds stores the unfinished file also after an interrupt or a failure, unless leaseContext has ended.
+func (r *archiveRun) writeRounds(leaseContext context.Context, service *serviceExchange, writer *archive.Writer) error {
+	ctx, cancel := context.WithCancel(leaseContext)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	err := writer.WriteRounds(ctx, r.client, archiveOpener{service, r.isLast})
+	if leaseContext.Err() != nil {
+		return err
+	}
+	ctx, cancelFlush := withTimeout(leaseContext, lastFileTimeout)
+	defer cancelFlush()
+	if flushErr := writer.Flush(ctx); err == nil {
+		return flushErr
+	}
+	return err
+}
+
+// archiveOpener implements archive.Opener with renewals of the credential, and with --count.
+type archiveOpener struct {
+	service *serviceExchange
+	isLast  func() bool
+}
+
+// OpenRounds does not wait for a round's signature, because its export takes that from the proof.
+func (o archiveOpener) OpenRounds(ctx context.Context, first network.Round) iter.Seq2[*client.OpenedRound, error] {
+	return func(yield func(*client.OpenedRound, error) bool) {
+		for early, err := range o.service.openRounds(ctx, first) {
+			if err != nil {
+				yield(nil, err)
+			}
+			if err != nil || !yield(&early.OpenedRound, nil) || o.isLast() {
+				return
+			}
+		}
+	}
+}
+
+func (o archiveOpener) OpenAuction(ctx context.Context, name string) (opened *client.OpenedAuction, _ error) {
+	err := o.service.callWithRenewal(func(exchange *client.Exchange) (err error) {
+		opened, err = exchange.OpenAuction(ctx, name)
+		return err
+	})
+	return opened, err
+}

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// consumerService is served only behind requireToken.
+type consumerService struct {
+	log    *bidlog.Log
+	rounds roundChecker
+}
+
+func (s *consumerService) ListConsumers(ctx context.Context, _ *connect.Request[tuvalov1.ListConsumersRequest],
+) (*connect.Response[tuvalov1.ListConsumersResponse], error) {
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.ListConsumersResponse, error) {
+		list, err := s.readCurrentList(ctx)
+		return &tuvalov1.ListConsumersResponse{List: list}, err
+	})
+}
+
+func (s *consumerService) AddConsumer(ctx context.Context, request *connect.Request[tuvalov1.AddConsumerRequest],
+) (*connect.Response[tuvalov1.AddConsumerResponse], error) {
+	round, err := s.rounds.checkRound(request.Msg.GetNextRound())
+	if err != nil {
+		return nil, err
+	}
+	change := bidlog.ConsumerChange{Operation: bidlog.ConsumerAdd, Expected: request.Msg.GetRemovalCount(), NextRound: round}
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.AddConsumerResponse, error) {
+		list, err := s.changeConsumer(ctx, request.Msg.GetName(), change)
+		return &tuvalov1.AddConsumerResponse{List: list}, err
+	})
+}
+
+func (s *consumerService) RemoveConsumer(ctx context.Context, request *connect.Request[tuvalov1.RemoveConsumerRequest],
+) (*connect.Response[tuvalov1.RemoveConsumerResponse], error) {
+	change := bidlog.ConsumerChange{Operation: bidlog.ConsumerRemove, Expected: request.Msg.GetRemovalCount()}
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.RemoveConsumerResponse, error) {
+		list, err := s.changeConsumer(ctx, request.Msg.GetName(), change)
+		return &tuvalov1.RemoveConsumerResponse{List: list}, err
+	})
+}
+
+func (s *consumerService) UpdateConsumer(ctx context.Context, request *connect.Request[tuvalov1.UpdateConsumerRequest],
+) (*connect.Response[tuvalov1.UpdateConsumerResponse], error) {
+	message := request.Msg
+	change := bidlog.ConsumerChange{Operation: bidlog.ConsumerRenew, Holder: message.GetHolder(), NextRound: network.Round(message.GetNextRound())}
+	switch {
+	case change.Holder == 0:
+		return nil, newArgumentError("holder is 0, expected a random ID")
+	case message.ReplacedRevision != nil && message.GetReleasesLease():
+		return nil, newArgumentError("replaced_revision and releases_lease are both set, expected at most one")
+	case message.ReplacedRevision != nil:
+		change.Operation, change.Expected = bidlog.ConsumerAcquire, message.GetReplacedRevision()
+	case message.GetReleasesLease():
+		change.Operation = bidlog.ConsumerRelease
+	}
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.UpdateConsumerResponse, error) {
+		list, err := s.changeConsumer(ctx, message.GetName(), change)
+		return &tuvalov1.UpdateConsumerResponse{List: list}, err
+	})
+}
+
+func (s *consumerService) changeConsumer(ctx context.Context, name string, change bidlog.ConsumerChange) (*tuvalov1.ConsumerList, error) {
+	if err := network.CheckConsumerName(name); err != nil {
+		return nil, newArgumentError("%w", err)
+	}
+	if err := s.log.ChangeConsumer(ctx, name, change); errors.Is(err, bidlog.ErrConsumersUnsupported) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return s.readCurrentList(ctx)
+}
+
+func (s *consumerService) readCurrentList(ctx context.Context) (*tuvalov1.ConsumerList, error) {
+	waitErr := s.log.WaitCurrent(ctx)
+	consumers, err := s.log.ReadConsumers()
+	list := &tuvalov1.ConsumerList{RemovalCount: consumers.RemovalCount, ExpiredRound: uint64(consumers.Progress.ExpiredThrough)}
+	for _, consumer := range consumers.List {
+		list.Consumers = append(list.Consumers, &tuvalov1.Consumer{
+			Name: consumer.Name, NextRound: uint64(consumer.NextRound), LagRoundCount: consumers.CountLagRounds(consumer),
+			Holder: consumer.Holder, Revision: consumer.Revision,
+		})
+	}
+	return list, cmp.Or(waitErr, err)
+}
