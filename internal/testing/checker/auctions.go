@@ -76,8 +76,10 @@ type AuctionOpening struct {
 	MarkedRounds []network.Round
 }
 
-func (c *checker) checkAuctions() {
-	for _, auction := range c.Auctions {
+// CheckAuctions returns every violation in the auctions of one market. It reads only the parameters, the outages and the recoveries of history.
+func CheckAuctions(history *History, auctions []*Auction) []Violation {
+	c := &checker{History: history}
+	for _, auction := range auctions {
 		c.checkAuctionKeys(auction)
 		c.checkAuctionChanges(auction)
 		c.checkAuctionEnd(auction)
@@ -88,6 +90,7 @@ func (c *checker) checkAuctions() {
 			c.report("invalid_auction_evidence", "auction %s: %s", auction.Name, auction.EvidenceError)
 		}
 	}
+	return c.violations
 }
 
 func (h *History) computeAuctionIdentity(auction *Auction) []byte {

@@ -13,8 +13,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// addAuctions adds a correct auction that is postponed from round 50 to 60 and opens with one bid, and one that is cancelled.
-func addAuctions(h *History, log *auctiontest.Log) {
+// createAuctions returns a correct auction that is postponed from round 50 to 60 and opens with one bid, and one that is cancelled.
+func createAuctions(h *History, log *auctiontest.Log) []*Auction {
 	getTime := h.GetTriggerTime
 	newAuction := func(name string) *Auction {
 		definition := log.NewCreate(name, 50, 50).Definition
@@ -43,7 +43,7 @@ func addAuctions(h *History, log *auctiontest.Log) {
 	opened.Keys = []AuctionKey{key}
 	opened.Bids = []Bid{{ID: [16]byte{1}, Round: 50, Outcome: OutcomeAcknowledged}, {ID: [16]byte{2}, Round: 50, Outcome: OutcomeTooLate}}
 	opened.Opening = &AuctionOpening{Bids: []OpenedBid{{ID: [16]byte{1}}}}
-	h.Auctions = []*Auction{opened, cancelled}
+	return []*Auction{opened, cancelled}
 }
 
 func TestEachAuctionCheckFindsItsMutation(t *testing.T) {
@@ -84,9 +84,9 @@ func TestEachAuctionCheckFindsItsMutation(t *testing.T) {
 		{"invalid_auction_evidence", func(_ *History, _, cancelled *Auction) { cancelled.EvidenceError = "invalid signature" }},
 	} {
 		history := createHistory(log.Network)
-		addAuctions(history, log)
-		test.mutation(history, history.Auctions[0], history.Auctions[1])
-		violations := Check(history)
+		auctions := createAuctions(history, log)
+		test.mutation(history, auctions[0], auctions[1])
+		violations := CheckAuctions(history, auctions)
 		if test.expected == "" {
 			require.Empty(t, violations)
 		} else {

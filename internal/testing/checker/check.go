@@ -86,7 +86,6 @@ func (c *checker) checkMarket() {
 	c.checkFollowUps()
 	c.checkProofs()
 	c.checkAnchors()
-	c.checkAuctions()
 	if c.InvalidShareCount > 0 {
 		c.report("invalid_share", "nodes found %d invalid shares, although no keyper lied", c.InvalidShareCount)
 	}

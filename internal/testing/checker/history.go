@@ -20,7 +20,7 @@
 //	   invalid_anchor_status, anchor_status_changed, undecided_round
 //	8  late_opening, missing_opening, out_of_order
 //
-// The promises about auctions, in their order, are checked in the node simulation:
+// The promises about auctions, in their order, have these checks in CheckAuctions:
 //
 //	early_auction_key, invalid_auction_key
 //	lost_auction_change, cancelled_auction_opened, refused_change_applied
@@ -89,7 +89,6 @@ type History struct {
 	Streams     []Stream
 	Openings    []Opening
 	Proofs      []Proof
-	Auctions    []*Auction
 	// Absent lists keypers that were down at the end, whose attestations may be missing.
 	Absent []network.Identity
 	// InvalidShareCount sums the shares that any node found invalid. A BLS share is

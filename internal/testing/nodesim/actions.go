@@ -71,6 +71,9 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 	for _, watch := range []func(context.Context, *client.Client, *client.Exchange) error{s.watchApprovals, s.watchSecrecy, s.watchTokens} {
 		go func() { s.requireProgress(s.useMarket(s.cluster.markets[0], watch)) }()
 	}
+	if s.plan.failover == nil {
+		s.runAuctions(rand.New(rand.NewPCG(s.Seed, 160)))
+	}
 	var steps sync.WaitGroup
 	steps.Go(func() { s.submitDistantBid(rand.New(rand.NewPCG(s.Seed, 1))) })
 	steps.Go(func() { s.runSession(rand.New(rand.NewPCG(s.Seed, 40))) })

@@ -59,6 +59,7 @@ type group struct {
 	recoveryLog
 	// operatorBids holds the bids that the scenario has not sent.
 	operatorBids []checker.Bid
+	auctions     []*checker.Auction
 }
 
 // listMembers returns the members of all rosters in use.

@@ -100,6 +100,7 @@ func Run(options Options) (violationCount int, err error) {
 		if s.checkProgress(); s.plan.failover != nil {
 			s.checkFailoverCost(report)
 		}
+		s.checkAuctions(report.Histories)
 	}
 	s.printViolations()
 	fmt.Fprintf(options.Output, "%x\n", s.trace.Sum(nil))
