@@ -30,6 +30,7 @@ Without that rule, `TestRestoredRegistryDoesNotHideAnAcknowledgedCancellation` f
 |---|---|
 | Final records are announced and fetched, not pushed | One mechanism also repairs a missed record. It costs one more round trip. Keypers and gateways announce 200 ms later, so that nodes fetch from the registry and do not open a bulk connection to every keyper |
 | A record is visible before its fsync | It proves itself. A full disk at a gateway then delays no reader, and a fetched batch takes one fsync |
+| A replay does not verify the votes again | The files have checksums. A record with 43 votes and one command then takes 0.08 ms instead of 2.9 ms (`BenchmarkReplay`, one busy core) |
 | A keyper reads its peers at its first vote, not at its start | A network without auctions would otherwise make 64 × 64 calls at each start |
 | A wiped keyper counts itself among those 43 | The plan excluded it. But an old disk, which has lost the same vote, was counted, and 43 keypers could not have made the first record. The keyper is one of the 21 faulty ones until it has read the others |
 | Only the leader checks revocations | The check reads a file, and the gateway has already made it |

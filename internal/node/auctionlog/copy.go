@@ -122,9 +122,9 @@ func (c *Copy) replayNext() (hasApplied bool, err error) {
 	return err == nil, err
 }
 
-// applyRecord requires the write lock.
+// applyRecord requires the write lock. The votes of a stored record were verified before it was written.
 func (c *Copy) applyRecord(record *auction.Certificate) error {
-	if err := c.state.Apply(c.getChain(), record); err != nil {
+	if err := c.state.ApplyVerified(c.getChain(), record); err != nil {
 		return err
 	}
 	c.records = append(c.records, record.Encode())
@@ -151,6 +151,12 @@ func (c *Copy) Append(ctx context.Context, records ...*auction.Certificate) erro
 }
 
 func (c *Copy) appendRecord(record *auction.Certificate) error {
+	// The votes are verified without the lock, for which the readers would wait.
+	if record.Index == 0 || record.Index > c.GetIndex() {
+		if err := record.VerifyFinal(c.getChain()); err != nil {
+			return err
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	held := c.parseRecord(record.Index)

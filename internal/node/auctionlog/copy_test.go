@@ -112,3 +112,17 @@ func TestAppendedRecordsSurvivePowerLoss(t *testing.T) {
 		require.GreaterOrEqual(t, openCopy(t, data, source).GetIndex(), acknowledgedIndex)
 	})
 }
+
+// BenchmarkReplay replays 200 records of one command each, with the votes of 43 keypers.
+func BenchmarkReplay(b *testing.B) {
+	source := auctiontest.New(b, networktest.New(b, networktest.Options{Keypers: 64, Registries: 5}))
+	for index := range network.Round(200) {
+		source.CommitCommands(2, source.NewCreate(fmt.Sprint("lot-", index), 100+index, 100+index))
+	}
+	data := datadirtest.Open(b, vfs.NewMem())
+	require.NoError(b, openCopy(b, data, source).Append(b.Context(), source.Records...))
+	for b.Loop() {
+		require.EqualValues(b, len(source.Records), openCopy(b, data, source).GetIndex())
+	}
+	b.ReportMetric(float64(len(source.Records[1].Encode())), "bytes/record")
+}

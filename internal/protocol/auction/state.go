@@ -127,6 +127,11 @@ func (s *State) Apply(chain *network.Chain, certificate *Certificate) error {
 	if err := certificate.VerifyFinal(chain); err != nil {
 		return err
 	}
+	return s.ApplyVerified(chain, certificate)
+}
+
+// ApplyVerified is Apply for a certificate that has passed VerifyFinal before. Its votes are most of a small record's cost.
+func (s *State) ApplyVerified(chain *network.Chain, certificate *Certificate) error {
 	draft, err := s.rebuildDraft(chain, &certificate.Record)
 	if err != nil {
 		return certificate.wrapError(err)
