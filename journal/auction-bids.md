@@ -25,7 +25,7 @@ To existing code an auction's set looked like a round that is never closed, sett
 
 | Part | Choice | Reason |
 |---|---|---|
-| File | One for each set | A pack expires whole, and a tender would keep it for 90 days. With 10,000 auctions that all get bids, a sync costs 10,000 fsyncs; that was not measured |
+| File | One for each set | A pack expires whole, and a tender would keep it for 90 days. A sync costs one fsync for each set that has had a bid since the last |
 | Extent | In the state until expiry | Settlements are in order. So a new gateway fetches every retained set of an auction before it votes |
 | Bid IDs | In the state database | The ID index drops runs by the watermark. Bids of rounds also do not wait for a missing set |
 | Anchor, denials, expired root | In the state database, about 500 bytes | The planned second kind of archive was indexed by lock, which a pending or cancelled auction lacks |
@@ -48,6 +48,17 @@ One gateway on 4 cores of a busy AMD EPYC; one run each unless two figures are g
 
 Two reads of the database for each bid, one before the proposal and one when it is applied, are a third of the time. A tender gathers its bids over days, so that stays.
 
+## At the limits
+
+One keyper, three registry nodes, three gateways and the clients in one process on 4 cores, at a load average of 60 to 100. The period was 1 s, with the default margin. One run each, with a test that is not committed.
+
+| Run | Result |
+|---|---|
+| 100 auctions with 20 bids each close and open at one round | All 100 sets and the round itself were anchored. The last summary came 259 ms after the trigger time |
+| One auction with 500,000 bids, which shared an encapsulation | Stored in 12 s, and anchored. Its summary came 7 ms after the trigger time; the bids were not decrypted |
+| 10,000 pending auctions, each with its own closing round and one bid | Created in 80 s; the bids took 6 s. A round's receipt took a median of 5.1 ms before, and 5.0 to 5.4 ms after |
+| A recovery of that market, with two wiped gateways | 9.4 s. All 10,000 lookups then found their bids |
+
 ## Admission
 
 A bid's signature covers the auction's identity, so the gateway needs the auction before it can check anything. The request therefore waits for the auction log
@@ -63,5 +74,6 @@ A recovery marks the sets that are reserved and close after the survivor's last 
 - Reservations are joined beyond 256 ranges, and are unknown after some failures. Marking such a range would mark auctions that do not exist yet, so the recovery intersects it with the auction log.
 - That log can be unreadable while the keypers are down, and a recovery must not depend on them. After 2 s it marks the ranges, up to 90 days ahead.
 - A restarted registry is told only the reservations of open sets. So the reservation of a closed round stands for every auction that has closed in it.
+- While the keyper minimum is lifted, the record notes the highest reserved round. A set key there would have exceeded every round for good, so it notes the closing round.
 - The design says that a mark never voids an anchored set. The gateways cannot drop the mark for that: a set can lose bids on day 10 and be anchored on day 45.
   They always sign the mark and never refuse the set. The rule is the reader's.

@@ -245,7 +245,16 @@ func TestSetOfAnAuctionIsAnchoredInTimeAndDeniedOtherwise(t *testing.T) {
 	wait.Until(t, wait.NewCheck("an anchored set", func() bool {
 		created := createEmpty()
 		inclusion, _ := n.waitForDecision(n.gateways[0], created, created.GetClosingRound(), network.Hash{1})
-		return inclusion.Anchor != nil
+		if inclusion.Anchor == nil {
+			return false
+		}
+		proofs := tuvalov1connect.NewProofServiceClient(http.DefaultClient, n.gateways[1].URL)
+		request := &tuvalov1.SubmitAnchorRequest{Anchor: convert.EncodeAnchor(inclusion.Anchor), Auction: created.Name}
+		requireValue(callUntilAvailable(n.fixture, proofs.SubmitAnchor, request))(t)
+		request.Auction = ""
+		_, err := callUntilAvailable(n.fixture, proofs.SubmitAnchor, request)
+		require.ErrorContains(t, err, "invalid_argument: anchor of round")
+		return true
 	}))
 	registryClient := tuvalov1connect.NewAnchorServiceClient(http.DefaultClient, n.GetNodes(network.RoleRegistry)[0].URL)
 	wait.Until(t, wait.NewCheck("a denied set", func() bool {

@@ -106,6 +106,11 @@ func AddAuctions(keys roundset.Set) roundset.Set {
 	return keys.Union(added)
 }
 
+// GetLastRound returns the highest round at which one of keys closes, or 0.
+func GetLastRound(keys roundset.Set) network.Round {
+	return max(SelectRounds(keys).GetHighest(), GetRound(SelectAuctions(keys).GetHighest()))
+}
+
 // SelectClosingRounds returns the closing rounds of current whose sets are among keys.
 func SelectClosingRounds(current *auction.Auction, keys roundset.Set) []network.Round {
 	return slices.DeleteFunc(slices.Clone(current.ClosingRounds), func(round network.Round) bool { return !keys.Contains(Make(current.Number, round)) })

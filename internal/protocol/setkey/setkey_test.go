@@ -34,6 +34,8 @@ func TestAddAuctionsCoversExactlyTheClosingRounds(t *testing.T) {
 	} {
 		require.Equal(t, expected, keys.Contains(key), Describe(key))
 	}
+	require.EqualValues(t, 90, GetLastRound(keys))
+	require.EqualValues(t, 95, GetLastRound(keys.Union(roundset.New(95, 95))))
 	require.Equal(t, roundset.New(5, 7), SelectRounds(keys))
 	require.Equal(t, keys, SelectRounds(keys).Union(SelectAuctions(keys)))
 }

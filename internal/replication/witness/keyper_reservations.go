@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -49,7 +50,7 @@ func newKeyperReserver(keypers *quorum.Client, market network.Hash, recordUnwitn
 		register: quorum.NewRegister(keypers, quorum.Config[*reservations]{
 			Group: quorum.Group(market), Name: "reservations", Merge: mergeReservations,
 			CallOlderKeyper: func(_ context.Context, _ network.Identity, value *reservations) error {
-				recordUnwitnessed(decodeRounds(value.GetRounds()).GetHighest())
+				recordUnwitnessed(setkey.GetLastRound(decodeRounds(value.GetRounds())))
 				return nil
 			},
 		}),
@@ -126,7 +127,7 @@ func (r *keyperReserver) syncValue(ctx context.Context, value *reservations, rou
 		err = r.register.WriteBlind(ctx, value, quorum.Synced)
 	}
 	if wasLifted || r.keypers.IsLifted() {
-		r.recordUnwitnessed(rounds.GetHighest())
+		r.recordUnwitnessed(setkey.GetLastRound(rounds))
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -1,0 +1,48 @@
+package retention_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/retention"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestRetentionOfAnAuctionStartsWithItsKeyOrItsCancellation(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	records, trader := auctiontest.New(t, cluster.Network), cluster.EnrollTrader("trader", 0)
+	records.CommitCommands(2, records.NewCreate("opened", 500, 500), records.NewCreate("cancelled", 500, 500), records.NewCreate("pending", 500, 5000))
+	records.CommitCommands(3, records.NewChange("cancelled", auction.ActionCancel, 0, 0))
+	records.CommitLocks(600)
+	for number := auction.Number(1); number <= 3; number++ {
+		cluster.Submit(cluster.SealMany(cluster.NewAuctionSealer(number, 500).Encapsulate(trader), 1)...)
+	}
+	cluster.CloseRounds(700, 700)
+	copied, err := auctionlog.Open(datadirtest.Open(t, vfs.NewMem()), func() *network.Chain { return cluster.Chain })
+	require.NoError(t, err)
+	require.NoError(t, copied.Append(t.Context(), records.Records...))
+
+	var releasedLock auction.LockNumber
+	expirer := retention.AuctionExpirer{
+		Log: cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return releasedLock },
+	}
+	runPass := func() []bool {
+		require.NoError(t, expirer.RunPass(t.Context()))
+		retained, err := cluster.Leader.ListRetainedAuctions()
+		require.NoError(t, err)
+		return convert.Map(retained, func(stored bidlog.RetainedAuction) bool { return stored.HasEnded })
+	}
+	require.Equal(t, []bool{false, true, false}, runPass(), "the opening round has passed, but nobody can open the bids yet")
+	releasedLock = 1
+	require.Equal(t, []bool{true, true, false}, runPass())
+}
