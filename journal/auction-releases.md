@@ -53,6 +53,7 @@ with 100 auctions of 10 bids. The versions alternated, and the CPU times are med
 
 The four cores are the limit in each row. The last needs 44 core-seconds, which would be 1.4 s on 32 cores; that was not measured. Its overload also left 16 auctions unanchored.
 The registry's time is that of the 100 anchors. One auction of 20,000 bids with 7 keypers took 866 ms, and a round of as many 764 ms, in one run.
+With 4 keypers, 200 concurrent calls created 9,900 auctions in 28 s, and listing 10,000 took 0.1 s.
 
 ## The SDK
 

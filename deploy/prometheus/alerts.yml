@@ -35,6 +35,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The node does not answer scrapes."}
+      - alert: TuvaloAuctionReleasesStalled
+        expr: tuvalo_auction_release_lag_locks > 0 unless on (instance) tuvalo_node_retired == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Auctions are locked and due, but their keys are not released."}
       - alert: TuvaloNodeRestarting
         expr: changes(process_start_time_seconds{job="tuvalo"}[15m]) > 3
         labels: {severity: warning}

@@ -395,3 +395,15 @@ tests:
         exp_alerts:
           - exp_labels: {consumer: abandoned, severity: warning}
             exp_annotations: {summary: "No bid expires that this consumer has not read, so the disks will fill. Start it, or run `tuvalo consumer remove abandoned`."}
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_auction_release_lag_locks{instance="healthy"}', values: '0x60 100 0x29'}
+      - {series: 'tuvalo_auction_release_lag_locks{instance="failing"}', values: '1x90'}
+      - {series: 'tuvalo_auction_release_lag_locks{instance="retired"}', values: '1x90'}
+      - {series: 'tuvalo_node_retired{instance="retired"}', values: '1x90'}
+    alert_rule_test:
+      - eval_time: 61m
+        alertname: TuvaloAuctionReleasesStalled
+        exp_alerts:
+          - exp_labels: {instance: failing, severity: critical}
+            exp_annotations: {summary: "Auctions are locked and due, but their keys are not released."}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
@@ -77,6 +78,12 @@ func TestFutureKeyShareNeedsItsTrigger(t *testing.T) {
 	require.NoError(t, errors.Join(readShare(2), readShare(5)))
 	require.ErrorIs(t, readShare(6), ErrNotTriggered)
 	require.ErrorIs(t, readShare(12), ErrNotTriggered)
+	// The opening round of a lock counts, and not its number.
+	_, earlyLockErr := stores.shares.ReadLock(tracker.GetTrigger(), &auction.Lock{Number: 2, OpeningRound: 6, Epoch: 1})
+	require.ErrorIs(t, earlyLockErr, ErrNotTriggered)
+	lockShare, dueLockErr := stores.shares.ReadLock(tracker.GetTrigger(), &auction.Lock{Number: 12, OpeningRound: 5, Epoch: 1})
+	require.NoError(t, dueLockErr)
+	require.Equal(t, makeShares(12, 1)[0], lockShare)
 	addTicks(fixture.Registries, 12)
 	_, nilEntryErr := stores.shares.Read(tracker.GetTrigger(), nil, 5)
 	require.ErrorIs(t, readShare(1), ErrNotAssigned)

@@ -23,6 +23,7 @@ var (
 	keyperCount  = flag.Int("keypers", 64, "for BenchmarkAuctions")
 	auctionCount = flag.Int("auctions", 100, "the auctions that close and open at one round")
 	bidCount     = flag.Int("bids", 1000, "the bids of all auctions together, each with its own pairing")
+	openerCount  = flag.Int("openers", 0, "for BenchmarkAuctions")
 	leadRounds   = flag.Uint64("lead-rounds", 40, "the time for creating the auctions and submitting the bids")
 )
 
@@ -64,7 +65,8 @@ func BenchmarkAuctions(b *testing.B) {
 	}
 	ctx := b.Context()
 	cluster := devnettest.Open(b, devnet.Options{
-		Directory: *directory, KeyperCount: *keyperCount, RegistryCount: 5, GatewayCount: 5, Period: time.Second, Command: []string{*nodeBinary},
+		Directory: *directory, KeyperCount: *keyperCount, RegistryCount: 5, GatewayCount: 5, OpenerCount: *openerCount,
+		Period: time.Second, Command: []string{*nodeBinary},
 	})
 	setClockOffset(b, cluster.GetNodes(), 0)
 	require.NoError(b, cluster.StartNodes(ctx))
@@ -135,6 +137,10 @@ func BenchmarkAuctions(b *testing.B) {
 	}
 	requireEveryBid(b, bids)
 	b.ReportMetric(anchoredCount, "anchored-auctions")
+	for _, worker := range exchange.GetWorkerStatistics() {
+		b.Logf("%s has computed %d pairing values", worker.Name, worker.ValueCount)
+		require.Zero(b, worker.WrongValueCount)
+	}
 
 	round += network.Round(*leadRounds)
 	entry, err := connection.GetScheduleEntry(ctx, round)

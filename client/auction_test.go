@@ -1,0 +1,167 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// mockAuctions serves an auction log at every node of a mockNetwork. Its BidService is that of a gateway without auctions.
+type mockAuctions struct {
+	tuvalov1connect.UnimplementedAuctionServiceHandler
+	tuvalov1connect.UnimplementedBidServiceHandler
+	*mockNetwork
+
+	mutex sync.Mutex
+	log   *auctiontest.Log
+	// wrongAnswers replace the next answers. A command that gets one is not recorded.
+	wrongAnswers [][][]byte
+	// lookupCount counts the calls of LookupBid, of which the first is answered about the rounds.
+	lookupCount int
+}
+
+// startMockAuctions has the auctions "bridge" and "tunnel". Both close at round 1,000 and open at round 1,100, which have passed.
+func startMockAuctions(t *testing.T) *mockAuctions {
+	m := &mockAuctions{mockNetwork: startMockNetwork(t, nil, 0)}
+	m.log = auctiontest.New(t, m.Network)
+	m.log.CommitCommands(2, m.log.NewCreate("bridge", 1000, 1100), m.log.NewCreate("tunnel", 1000, 1100))
+	mux := http.NewServeMux()
+	mux.Handle(tuvalov1connect.NewAuctionServiceHandler(m))
+	mux.Handle(tuvalov1connect.NewBidServiceHandler(m))
+	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		isOwn := strings.Contains(request.URL.Path, "AuctionService") || request.URL.Path == tuvalov1connect.BidServiceLookupBidProcedure
+		if isOwn {
+			proxyerror.MarkResponses(mux).ServeHTTP(writer, request)
+		}
+		return isOwn
+	}))
+	return m
+}
+
+func (m *mockAuctions) encodeHistory(name string) (excerpts [][]byte) {
+	state := m.log.FindAuction(name)
+	for _, index := range state.RecordIndexes {
+		excerpts = append(excerpts, m.log.Records[index-1].MakeExcerpt(state.Number).Encode())
+	}
+	return excerpts
+}
+
+func (m *mockAuctions) updateLog(update func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	update()
+}
+
+func (m *mockAuctions) takeAnswer(name string) [][]byte {
+	if len(m.wrongAnswers) == 0 {
+		return m.encodeHistory(name)
+	}
+	answer := m.wrongAnswers[0]
+	m.wrongAnswers = m.wrongAnswers[1:]
+	return answer
+}
+
+func (m *mockAuctions) GetAuction(_ context.Context, request *connect.Request[tuvalov1.GetAuctionRequest],
+) (*connect.Response[tuvalov1.GetAuctionResponse], error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return connect.NewResponse(&tuvalov1.GetAuctionResponse{Excerpts: m.takeAnswer(request.Msg.GetName())}), nil
+}
+
+func (m *mockAuctions) SubmitAuctionCommand(_ context.Context, request *connect.Request[tuvalov1.SubmitAuctionCommandRequest],
+) (*connect.Response[tuvalov1.SubmitAuctionCommandResponse], error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	command, err := auction.ParseCommand(request.Msg.GetCommand())
+	if err != nil {
+		return nil, err
+	}
+	if len(m.wrongAnswers) == 0 && m.log.FindAuction(command.Name).Version < command.Version {
+		m.log.Commit(3, func(draft *auction.Draft) error { return draft.AddCommand(command) })
+	}
+	return connect.NewResponse(&tuvalov1.SubmitAuctionCommandResponse{Excerpts: m.takeAnswer(command.Name)}), nil
+}
+
+func (m *mockAuctions) LookupBid(context.Context, *connect.Request[tuvalov1.LookupBidRequest]) (*connect.Response[tuvalov1.LookupBidResponse], error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lookupCount++; m.lookupCount == 1 {
+		return connect.NewResponse(&tuvalov1.LookupBidResponse{ClosedRound: 5000}), nil
+	}
+	return connect.NewResponse(&tuvalov1.LookupBidResponse{ClosedRound: 7, AuctionIdentity: m.log.FindAuction("bridge").Identity[:]}), nil
+}
+
+func TestAuctionIsReadFromAnotherGatewayAfterAWrongHistory(t *testing.T) {
+	m := startMockAuctions(t)
+	m.updateLog(func() { m.wrongAnswers = [][][]byte{m.encodeHistory("tunnel"), nil, {{1, 2, 3}}} })
+	first, err := m.client.GetAuction(t.Context(), "bridge")
+	require.NoError(t, err)
+	require.Equal(t, "bridge", first.Name)
+
+	m.updateLog(func() {
+		m.wrongAnswers = [][][]byte{m.encodeHistory("bridge")}
+		m.log.CommitCommands(3, m.log.NewChange("bridge", auction.ActionCancel, 0, 0))
+	})
+	next, err := first.WaitChange(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, proof.AuctionCancelled, next.Status)
+	_, err = first.WaitProof(t.Context())
+	require.ErrorIs(t, err, client.ErrAuctionCancelled)
+}
+
+func TestCancellationIsAcknowledgedOnlyByItsFinalRecord(t *testing.T) {
+	m := startMockAuctions(t)
+	// The first answer is to GetAuction, and the second acknowledges a command that it has dropped.
+	m.updateLog(func() { m.wrongAnswers = [][][]byte{m.encodeHistory("bridge"), m.encodeHistory("bridge")} })
+	cancelled, err := m.exchange.CancelAuction(t.Context(), "bridge")
+	require.NoError(t, err)
+	require.Equal(t, proof.AuctionCancelled, cancelled.Status)
+}
+
+func TestPostponementKeepsTheOpeningsDistanceUpToTheLatestRound(t *testing.T) {
+	m := startMockAuctions(t)
+	for _, step := range []struct{ closingRound, expectedOpening network.Round }{{1500, 1600}, {1500, 1600}, {2050, 2100}} {
+		postponed, err := m.exchange.PostponeAuction(t.Context(), "bridge", step.closingRound, 0)
+		require.NoError(t, err)
+		require.Equal(t, step.expectedOpening, postponed.OpeningRound)
+	}
+	m.updateLog(func() {
+		require.EqualValues(t, 3, m.log.FindAuction("bridge").Version, "the repetition has changed nothing")
+	})
+}
+
+func TestSealingFollowsAPostponementOnceTheKnownCloseIsNear(t *testing.T) {
+	m := startMockAuctions(t)
+	tender, err := m.client.GetAuction(t.Context(), "bridge")
+	require.NoError(t, err)
+	m.updateLog(func() { m.log.CommitCommands(3, m.log.NewChange("bridge", auction.ActionPostpone, 1500, 1600)) })
+	require.Eventually(t, func() bool {
+		sealed, err := tender.Seal(t.Context(), m.trader, []byte("price"))
+		return err == nil && sealed.Round == 1500 && sealed.VerifySignature(tender.Identity) == nil
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestLookupAboutTheRoundsIsNoAnswerAboutAnAuction(t *testing.T) {
+	m := startMockAuctions(t)
+	tender, err := m.client.GetAuction(t.Context(), "bridge")
+	require.NoError(t, err)
+	lookup, err := tender.LookupBid(t.Context(), m.trader, bid.NewID())
+	require.NoError(t, err)
+	require.EqualValues(t, 7, lookup.ClosedRound)
+}
