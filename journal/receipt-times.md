@@ -32,4 +32,6 @@ The gateway adds the time only on request, so what released clients and plain HT
 
 One signature for a whole round would need a pass over its file and one more call for each export. Instead, each answer of `GetSealedBids`, up to 1,024 bids, has one signature on its hashes and times.
 The opening does not verify it: the signer is the gateway at the other end of the connection, so the check would only delay the round. An export verifies it.
-The export has the times on lines of their own, because its first line is limited in size, and `grep -v` can then make it readable for a released verifier.
+The export has the times on lines of their own, because its first line is limited in size, and `sed` can then make it readable for a released verifier.
+
+The first version had only those lines. The released `round audit` took them for bids, and reported that the export "was altered", which is a false accusation. A field in the first line now makes it report an unknown field.

@@ -50,7 +50,8 @@ type Audit struct {
 	chain *network.Chain
 	tree  *BidTree
 	// times are those that readBatches has seen so far.
-	times TimeRanges
+	times        TimeRanges
+	expectsTimes bool
 }
 
 // GetChain returns the rosters of the export, with which the round's receipts verify.
@@ -236,7 +237,7 @@ func (e *exportedRound) verify(chain *network.Chain) (*Audit, *AuditBatch, error
 	}
 	batch := &AuditBatch{Target: bid.NewTarget(chain.ID, entry.Epoch, opening.Round), RoundKey: opening.Key}
 	batch.Opener, err = bid.NewOpener(batch.Target, batch.RoundKey)
-	return &Audit{BidSet: e.BidSet.BidSet, Opening: opening, SignedRoot: e.Root, LostAnchor: e.LostAnchor, chain: chain}, batch, err
+	return &Audit{BidSet: e.BidSet.BidSet, Opening: opening, SignedRoot: e.Root, LostAnchor: e.LostAnchor, chain: chain, expectsTimes: e.HasTimes}, batch, err
 }
 
 // readBatches passes the non-empty lines of input to handle, without their quotes.
@@ -296,6 +297,9 @@ func (a *Audit) addTimes(line []byte, nextIndex uint64) error {
 }
 
 func (a *Audit) checkTimes(hashes []network.Hash) error {
+	if a.expectsTimes && len(a.times) == 0 {
+		return errors.New("the export was altered: it states has_receipt_times, but has no receipt_times")
+	}
 	if err := a.times.Verify(a.chain, hashes); err != nil {
 		return fmt.Errorf("the export was altered: %w", err)
 	}

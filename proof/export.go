@@ -28,13 +28,15 @@ type timesLine struct {
 }
 
 type exportedRound struct {
-	FormatVersion int             `json:"format_version"`
-	NetworkID     network.Hash    `json:"network_id"`
-	BidSet        SignedBidSet    `json:"bid_set"`
-	Root          BidRoot         `json:"root"`
-	Proof         Proof           `json:"proof"`
-	LostAnchor    *Anchor         `json:"lost_anchor,omitempty"`
-	Schedule      ScheduleRecords `json:"schedule"`
+	FormatVersion int          `json:"format_version"`
+	NetworkID     network.Hash `json:"network_id"`
+	// HasTimes makes a verifier that does not know a timesLine name an unknown field. It would otherwise call the export altered.
+	HasTimes   bool            `json:"has_receipt_times,omitzero"`
+	BidSet     SignedBidSet    `json:"bid_set"`
+	Root       BidRoot         `json:"root"`
+	Proof      Proof           `json:"proof"`
+	LostAnchor *Anchor         `json:"lost_anchor,omitempty"`
+	Schedule   ScheduleRecords `json:"schedule"`
 }
 
 // RoundExport is everything that settles a dispute about one round.
@@ -57,7 +59,7 @@ type RoundExport struct {
 // ExportRound streams the file that AuditRound reads. It verifies nothing.
 func ExportRound(output io.Writer, round RoundExport) error {
 	err := round.writeLines(output, exportHeader{&exportedRound{
-		FormatVersion: ExportFormatVersion, NetworkID: round.Chain.ID,
+		FormatVersion: ExportFormatVersion, NetworkID: round.Chain.ID, HasTimes: len(round.Times) > 0,
 		BidSet: round.BidSet, Root: round.Root, Proof: round.Proof, LostAnchor: round.LostAnchor,
 		Schedule: *NewScheduleRecords(round.Chain, round.Entry),
 	}})

@@ -67,6 +67,7 @@ func TestExportHasSignedTimes(t *testing.T) {
 	moveLine := func(index string) string { return strings.Replace(line, `"first_index":1`, `"first_index":`+index, 1) }
 	for name, export := range map[string]string{
 		"changed":      insertLine(1, strings.Replace(line, "123457Z", "123458Z", 1)),
+		"removed":      strings.Replace(strings.Join(lines, "\n"), `"bid_set"`, `"has_receipt_times":true,"bid_set"`, 1),
 		"misplaced":    insertLine(2, line),
 		"moved":        insertLine(2, moveLine("2")),
 		"past the end": insertLine(3, moveLine("3")),

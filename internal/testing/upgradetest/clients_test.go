@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -104,4 +105,21 @@ func TestPreviousClientsUseANewNetwork(t *testing.T) {
 	n.requirePayloads(stopTrader())
 	n.requireBids()
 	n.requireProofs()
+}
+
+func TestPreviousVerifierReadsEvidenceWithoutItsTimes(t *testing.T) {
+	n := startNetwork(t, *currentDirectory, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1})
+	bid := n.submitBid(3)
+	receipt := n.runCLI(*currentDirectory, "bid", "lookup", bid.BidID.String(), "--key", n.Join(devnet.TraderKeyFileName), "--json", "--timeout", "2m")
+	export := n.runCLI(*currentDirectory, "round", "export", fmt.Sprint(bid.Round), "--key", n.Join(devnet.ExchangeKeyFileName), "--timeout", "2m")
+	verifyText := func(text string) error {
+		require.NoError(t, os.WriteFile(n.Join("evidence.json"), []byte(text), 0o600))
+		_, err := n.runClient(filepath.Join(n.oldDirectory, "tuvalo"), "", "verify", n.Join("evidence.json"))
+		return err
+	}
+	times := regexp.MustCompile(`\{"receipt_times".*\n|"has_receipt_times":true,|"received_at":"[^"]*",`)
+	for _, text := range []string{receipt, export} {
+		require.ErrorContains(t, verifyText(text), "unknown field")
+		require.NoError(t, verifyText(times.ReplaceAllString(text, "")))
+	}
 }
