@@ -6,6 +6,7 @@ inputs:
       - ../../api/tuvalo/v1/anchor.proto
       - ../../api/tuvalo/v1/auction.proto
       - ../../api/tuvalo/v1/auction_proof.proto
+      - ../../api/tuvalo/v1/consumer.proto
       - ../../api/tuvalo/v1/gateway.proto
       - ../../api/tuvalo/v1/network.proto
       - ../../api/tuvalo/v1/node.proto
