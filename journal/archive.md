@@ -50,4 +50,13 @@ because a writer that starts a week behind sees a week of auctions as pending. A
 
 ## The library
 
-minio-go adds 10 modules and age 2. The AWS SDK and gocloud.dev were not measured. minio-go's default chain of credentials is not used, so nothing asks for instance metadata.
+With minio-go and age, the program links 63 modules instead of 47. The whole change took it from 62.6 MB to 68.3 MB, unstripped. The AWS SDK and gocloud.dev were not measured. minio-go's default chain of credentials is not used, so nothing asks for instance metadata.
+
+## Figures
+
+[The guide](../docs/guides/archive.md#speed) has the large inputs, from one run each on a machine with other load. With one bid, `verify` took 31 ms, `query` 16 ms, and each `consumer` command under 40 ms.
+
+The query of a month with one bid in each file took 0.3 ms for each, on 4 cores. It reads a manifest, checks its signature and decapsulates the file's key, so a sparse answer costs far more for each bid than a dense one, at 9 µs.
+
+Not measured: a writer that follows a live load of 20,000 bids a second, because 4 cores cannot also run that network; a month in S3; and `verify` with the proofs of 64 keypers, which checks the epoch's record again for each round.
+The stored form takes about 515 bytes for a bid of 64, of which about 50 are the record's header.
