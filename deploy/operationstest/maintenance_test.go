@@ -60,6 +60,9 @@ func TestMaintenance(t *testing.T) {
 	d.startNodes(maintained...)
 	d.waitForReadiness("ok", maintained...)
 
+	// A lag exists only for a consumer.
+	d.runCommand("consumer add reader --network network.json --key exchange.key --timeout 2m")
+
 	var exported string
 	for _, node := range maintained {
 		exported += devnettest.RequireMetricsPage(d, node.Node)
