@@ -158,9 +158,10 @@ func TestFullLogLocksInOpeningOrder(t *testing.T) {
 	for _, round := range []network.Round{189, 191, 191} {
 		f.commitLocks(round)
 	}
-	for round, expected := range map[network.Round]LockNumber{199: 0, 200: 100, 201: 200, 900: 200} {
-		require.Equal(t, expected, f.state.GetDueLock(round))
+	for number, expected := range map[LockNumber]network.Round{1: 200, 100: 200, 101: 201, 200: 201} {
+		require.Equal(t, expected, f.state.GetLock(number).OpeningRound)
 	}
+	require.Nil(t, f.state.GetLock(201))
 	require.Equal(t, LockNumber(200), f.findAuction("extra").Lock.Number)
 	f.requireValidHistory("200-5")
 	require.NotContains(t, string(f.listExcerpts("200-5")[0].Encode()), "200-6")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sort"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -74,11 +73,6 @@ func (s *State) FindIdentity(identity network.Hash) *Auction {
 // ListAuctions yields the auctions of all markets whose numbers are above after, in that order.
 func (s *State) ListAuctions(after Number) iter.Seq[*Auction] {
 	return slices.Values(s.auctions[min(after, Number(len(s.auctions))):])
-}
-
-// GetDueLock returns the last lock whose key may be released once round is triggered, or 0. So may all earlier ones.
-func (s *State) GetDueLock(round network.Round) LockNumber {
-	return LockNumber(sort.Search(len(s.locks), func(i int) bool { return s.locks[i].OpeningRound > round }))
 }
 
 // FindSharing returns the sharing that has epoch, such as that of a lock, or nil.
