@@ -35,6 +35,23 @@ Without that rule, `TestRestoredRegistryDoesNotHideAnAcknowledgedCancellation` f
 | A wiped keyper counts itself among those 43 | The plan excluded it. But an old disk, which has lost the same vote, was counted, and 43 keypers could not have made the first record. The keyper is one of the 21 faulty ones until it has read the others |
 | Only the leader checks revocations | The check reads a file, and the gateway has already made it |
 
+## Waiting commands filled a connection
+
+10,000 creations from 400 callers took 80 s in 318 records, so 32 per record instead of 128. A connection has at most 32 calls, and each command holds one until it is final.
+While the keypers were down, the gateway's other bulk calls to the registry's leader were therefore refused as overloaded. A gateway now sends 24 commands at a time.
+Several commands per call would raise the rate to 512 a second; nothing has needed that.
+
+## The checks in the node simulation
+
+Each promise's checks were run against a deliberate bug, on seeds that have auctions.
+
+| Bug | Check | Seeds that find it |
+|---|---|---|
+| Keypers send their shares three rounds early | `early_auction_key` | 4 of 6 |
+| `GetAuction` does not wait until the gateway is current | `lost_auction_change` | 5 of 6 |
+| The leader makes no locks | `missing_auction_opening` | 2 of 2 |
+| An export lacks its last closing round | `invalid_auction_evidence` | 6 of 6 |
+
 ## Measurements
 
 4 keypers and 3 registry nodes in one process, on disks in memory: the first long-term key arrives 0.13 s after its request. A command takes 6 ms on an idle log, and 250 ms directly after another record.

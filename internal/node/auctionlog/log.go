@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
@@ -34,10 +35,11 @@ type Follower interface {
 // Log is a Copy that follows its peers. It is safe for concurrent use.
 type Log struct {
 	*Copy
-	host     node.Host
-	follower Follower
-	fetcher  *fetcher
-	reads    readIndexBatcher
+	host         node.Host
+	follower     Follower
+	fetcher      *fetcher
+	reads        readIndexBatcher
+	commandSlots *semaphore.Weighted
 }
 
 // New opens the node's copy and registers its handlers and tasks. It may be called only during setup.
@@ -50,7 +52,7 @@ func New(host node.Host, data *datadir.Directory, follower Follower) (*Log, erro
 	promauto.With(host.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_auction_log_index", Help: "Index of this node's last final record of the auction log.",
 	}, func() float64 { return float64(local.GetIndex()) })
-	return &Log{Copy: local, host: host, follower: follower, fetcher: startFetcher(host, local, follower)}, nil
+	return &Log{Copy: local, host: host, follower: follower, fetcher: startFetcher(host, local, follower), commandSlots: semaphore.NewWeighted(maxActiveCommands)}, nil
 }
 
 // FetchFrom has the records after the head fetched from peer, which seems to have some. It does not block.

@@ -21,6 +21,8 @@ const (
 	// callTimeout is how long a paused node can delay one attempt.
 	callTimeout = 2 * time.Second
 	retryDelay  = 100 * time.Millisecond
+	// maxActiveCommands leaves room for other calls: a connection has at most 32, and a command holds one until its record is final.
+	maxActiveCommands = 24
 )
 
 // refusalCauses are the errors that cross the network with their identity.
@@ -84,6 +86,10 @@ func (c *Copy) FindCommand(command *auction.Command) uint64 {
 
 // callLeader asks all registry nodes, because only the leader answers and a command is idempotent.
 func (l *Log) callLeader(ctx context.Context, command []byte) (*peerpb.AuctionCommandResult, error) {
+	if err := l.commandSlots.Acquire(ctx, 1); err != nil {
+		return nil, fmt.Errorf("%d earlier auction commands of this node are not final yet: %w", maxActiveCommands, err)
+	}
+	defer l.commandSlots.Release(1)
 	var cause error
 	for ctx.Err() == nil {
 		_, registries := l.listRegistries()

@@ -17,18 +17,15 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// maxWaitingCount bounds the waiting commands of one sender, so that no market can crowd out another.
-const maxWaitingCount = 2 * auction.MaxOperationCount
-
 // request is a command whose caller waits.
 type request struct {
-	sender  network.Identity
 	command auction.SignedCommand
 	// verdict receives the refusal, or nil if the command is recorded or this node does not lead.
 	verdict chan error
 }
 
 // commandQueue holds the commands at the leader, in the order of their arrival. It is safe for concurrent use.
+// The mesh bounds the calls of each sender, so no market can crowd out another.
 type commandQueue struct {
 	Config
 	arrivals chan struct{}
@@ -43,13 +40,13 @@ func newCommandQueue(config Config) *commandQueue {
 	return q
 }
 
-func (q *commandQueue) serveCommand(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
+func (q *commandQueue) serveCommand(ctx context.Context, _ network.Identity, payload []byte) ([]byte, error) {
 	if !q.Group.IsLeader() {
 		return nil, nil
 	}
 	command, refusal := auction.ParseCommand(payload)
 	if refusal == nil && q.Auctions.FindCommand(&command.Command) == 0 {
-		waiting, err := q.addRequest(from, command)
+		waiting, err := q.addRequest(command)
 		if err != nil {
 			return nil, err
 		}
@@ -72,8 +69,8 @@ func (q *commandQueue) serveCommand(ctx context.Context, from network.Identity, 
 	return nil, nil
 }
 
-func (q *commandQueue) addRequest(sender network.Identity, command auction.SignedCommand) (*request, error) {
-	added := &request{sender, command, make(chan error, 1)}
+func (q *commandQueue) addRequest(command auction.SignedCommand) (*request, error) {
+	added := &request{command, make(chan error, 1)}
 	if grant, err := credential.ParseGrant(command.SignedGrant); err == nil {
 		if isRevoked, err := q.IsRevoked(command.MarketID, grant.ID); err != nil {
 			return nil, err
@@ -84,15 +81,6 @@ func (q *commandQueue) addRequest(sender network.Identity, command auction.Signe
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count := 0
-	for _, other := range q.waiting {
-		if other.sender == sender {
-			count++
-		}
-	}
-	if count >= maxWaitingCount {
-		return nil, fmt.Errorf("%d auction commands of this gateway are waiting", count)
-	}
 	q.waiting = append(q.waiting, added)
 	wakeup.Signal(q.arrivals)
 	return added, nil

@@ -14,17 +14,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -129,9 +132,17 @@ func (f *fixture) getStatus(log *auctionlog.Log, name string) (status auction.St
 	return status
 }
 
+func (f *fixture) waitForLeaderWarning() {
+	f.WaitUntil("the leader's warning", func() bool {
+		return slices.ContainsFunc(f.registries, func(member *testNode) bool {
+			return strings.Contains(strings.Join(member.Server.Runtime.GetStatus().GetWarnings(), "\n"), "no auction can be changed or locked")
+		})
+	})
+}
+
 func TestConcurrentCommandsAreRecordedOnceOrRefusedWithTheirCause(t *testing.T) {
 	f := startFixture(t)
-	const auctionCount = auction.MaxOperationCount + 20
+	const auctionCount = 60
 	var calls sync.WaitGroup
 	for index := range auctionCount {
 		create := f.newCreate(fmt.Sprint("lot-", index), time.Hour+time.Duration(index)*period)
@@ -263,14 +274,55 @@ func TestRecordNeedsTheThresholdAndWipedKeyperVotesAgain(t *testing.T) {
 	defer cancel()
 	_, err := f.submit(shortContext, newChange(create, auction.ActionHalt))
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	f.WaitUntil("the leader's warning", func() bool {
-		return slices.ContainsFunc(f.registries, func(member *testNode) bool {
-			return strings.Contains(strings.Join(member.Server.Runtime.GetStatus().GetWarnings(), "\n"), "no auction can be changed or locked")
-		})
-	})
+	f.waitForLeaderWarning()
 
 	f.keypers[0].Environment.FS = faultfs.NewCrashFS(2)
 	f.keypers[0].Start()
 	halt := f.requireRecorded(newChange(create, auction.ActionHalt))
 	f.requireRecorded(newChange(halt, auction.ActionCancel))
+}
+
+// The gateway of this test checks no revocation, like one that lies.
+func TestLeaderRefusesTheCommandOfARevokedCredential(t *testing.T) {
+	f := startFixture(t)
+	networkID := f.Genesis.ComputeID()
+	delegate, err := credential.Issue(f.ExchangeKey, networkID, networkID, "desk", time.Hour, credential.ScopeManageAuctions)
+	require.NoError(t, err)
+	submitAsDelegate := func(command auction.Command) error {
+		signed, err := command.Sign(networkID, delegate)
+		require.NoError(t, err)
+		_, err = f.logs[0].Submit(f.ctx, signed)
+		return err
+	}
+	create := f.newCreate("tender", time.Hour)
+	require.NoError(t, submitAsDelegate(create))
+
+	id, mesh := network.GetIdentity(delegate.Key), f.GetNodes(network.RoleGateway)[0].Server.Runtime.Mesh
+	revocations, err := proto.Marshal(&peerpb.Revocations{Revocations: []*peerpb.Revocation{{Subject: id[:], IsCredential: true}}})
+	require.NoError(t, err)
+	for _, registry := range f.registries {
+		wait.Until(t, func() error {
+			_, err := mesh.Call(f.ctx, registry.Identity, transport.KindRevocations, revocations)
+			return err
+		})
+	}
+	require.ErrorIs(t, submitAsDelegate(newChange(create, auction.ActionCancel)), auction.ErrUnauthorized)
+	require.NoError(t, submitAsDelegate(create), "a recorded command stays valid")
+}
+
+func TestWaitingCommandsLeaveTheGatewayItsOtherCallsToTheRegistry(t *testing.T) {
+	f := startFixture(t)
+	devnettest.StopNodes(f.keypers...)
+	ctx, cancel := context.WithCancel(f.ctx)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	for index := range 100 {
+		calls.Go(func() { _, _ = f.submit(ctx, f.newCreate(fmt.Sprint("lot-", index), time.Hour)) })
+	}
+	f.waitForLeaderWarning()
+	for _, registry := range f.registries {
+		_, err := f.GetNodes(network.RoleGateway)[0].Server.Runtime.Mesh.Call(f.ctx, registry.Identity, transport.KindAuctionFetch, nil)
+		require.NotContains(t, fmt.Sprint(err), "overloaded")
+	}
 }
