@@ -56,14 +56,36 @@ The load of `peak` for 14 s, with 64 keypers on one machine with 32 virtual AVX2
 |---|---|---|---|---|---|
 | Before (65429007) | 39.6, 39.3, 39.2 | 134, 131, 116 | 83, 83, 78 | 361, 425, 420 | 1,214, 1,114, 1,108 |
 | Slots at the registry, and a keyper keeps its log open | 41.5, 38.2, 39.0 | 164, 157, 102 | 79, 71, 77 | 315, 284, 306 | 1,211, 1,072, 1,157 |
-| **And notices, every 8 ms** | 18.5, 18.7, 18.0 | 93, 104, 101 | 76, 78, 74 | 236, 243, 229 | 1,096, 1,107, 1,100 |
+| And notices, every 8 ms | 18.5, 18.7, 18.0 | 93, 104, 101 | 76, 78, 74 | 236, 243, 229 | 1,096, 1,107, 1,100 |
 | The same every 4 ms | 15.7, 14.9, 14.4 | 104, 86, 78 | 100, 98, 96 | 291, 283, 278 | 1,286, 1,228, 1,200 |
 
+With a `round stream` and no bids, 40 rounds caused 40 calls of the keypers in the whole group. A reader of proofs adds a call by its gateway for each change of the attestations.
+
 The first change has one part for each role, so the two CPU columns separate them. By the last two rows, a confirmation costs a keyper 0.18 ms and a registry node 0.38 ms.
+
+### One interval for appends and confirmations
+
+A bid waited for the leader's [append interval](replication-pacing.md), and then again for the next confirmation. If appends are the rarer of the two, each commit is confirmed at once. Measured as above:
+
+| Append interval, confirmation spacing | Receipt p50 | Its p99 | Keyper CPU | Registry CPU | Gateway CPU |
+|---|---|---|---|---|---|
+| 3, 8 | 19.9, 18.2, 17.9 | 111, 112, 86 | 84, 78, 75 | 253, 246, 233 | 1,261, 1,151, 1,082 |
+| **6, 5** | 15.7, 16.6, 15.4 | 90, 96, 88 | 85, 86, 80 | 254, 261, 239 | 1,081, 1,117, 1,054 |
+| 8, 6 | 16.8, 16.8, 16.5 | 86, 89, 78 | 72, 74, 74 | 228, 228, 226 | 1,042, 971, 1,023 |
+
+A close also waits for the interval, so the shorter of the two was chosen.
+
+### Faults
+
+With the first row's settings, 21 keypers were paused for 4 s. The slowest receipt around that pause took 165, 166 and 160 ms, against 220, 201 and 118 before it.
+We had expected their timeouts to hold receipts, but a confirmation ends at the 43rd answer. Only a 22nd silent keyper costs 2 s, once.
+One run of `slow-disk-key-change` had 1.71 fsyncs per round at the busiest keyper, and a receipt p50 of 18 ms.
 
 ## The round trips between regions
 
 A receipt takes three round trips in series at the leader (probe, append, confirmation), and one more at a follower. Notices change none of them.
+With 80 ms between all nodes, four keypers and 1,000 bids/s, the median was 343, 339 and 342 ms before them, and 340, 344 and 344 with them.
+In a later run the means were 255 ms at the leader and 338 at a follower, of which the probe took 79 and the proposal 168.
 Each way to remove one was worked through on paper. None was built.
 
 | Option | Saves, of 320 ms at a follower and 240 at the leader | Verdict |

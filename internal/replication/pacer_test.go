@@ -29,7 +29,7 @@ func TestOnlyConcurrentProposalsArePaced(t *testing.T) {
 		var proposals sync.WaitGroup
 		for range proposalCount {
 			proposals.Go(func() { c.propose(leader, 1) })
-			<-time.After(core.AppendInterval / 10)
+			<-time.After(300 * time.Microsecond) // This is below a round trip, so the proposals overlap.
 		}
 		proposals.Wait()
 		require.Less(c.t, messageCount.Load(), int64(proposalCount), "unpaced, a proposal takes eight messages")

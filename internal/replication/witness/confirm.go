@@ -20,9 +20,9 @@ import (
 const (
 	// maxConfirmationCount bounds the confirmations in flight, and leaves half of a connection's calls to the reports.
 	maxConfirmationCount = 16
-	// confirmationSpacing separates a gateway's confirmations. A busy leader's receipts wait half of it on average,
-	// and each confirmation costs every keyper a call and every registry node an fsync.
-	confirmationSpacing = 8 * time.Millisecond
+	// confirmationSpacing separates a gateway's confirmations. Each costs every keyper a call and every registry node an fsync.
+	// It is below core.AppendInterval by the jitter of commits, so a busy leader confirms each append at once.
+	confirmationSpacing = 5 * time.Millisecond
 )
 
 var errObsolete = errors.New("this gateway's data is from before a recovery")
