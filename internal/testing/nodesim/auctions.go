@@ -184,7 +184,7 @@ func (r *auctionRun) submitBids(ctx context.Context, target *client.Auction) {
 		_, err = r.connection.Submit(submitContext, sealed)
 		if cancel(); err == nil {
 			r.record.Bids[index].Outcome = checker.OutcomeAcknowledged
-		} else if !errors.Is(err, client.ErrUnknownOutcome) {
+		} else if !errors.As(err, new(*client.UnknownOutcomeError)) {
 			r.record.Bids[index].Outcome, isEnrolled = checker.OutcomeRefused, !errors.Is(err, client.ErrNotEnrolled)
 		}
 	}
