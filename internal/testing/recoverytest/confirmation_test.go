@@ -97,6 +97,11 @@ func TestCutOffGatewaySignsNoReceiptForAResentBid(t *testing.T) {
 	require.False(t, hasReceipt())
 	cluster.Links.Block(func(_, _ string) bool { return false })
 	wait.Until(t, wait.NewCheck("a receipt after the partition", hasReceipt))
+	// Without keypers the gateway refuses every call at once, so only this partition reaches the confirmation.
+	cluster.Links.Block(func(from, to string) bool {
+		return from == gateway.PeerAddress && hasPeerAddress(cluster.GetNodes(network.RoleGateway, network.RoleRegistry), to)
+	})
+	require.False(t, hasReceipt())
 }
 
 func killNodes(nodes ...*devnet.Node) {
