@@ -138,7 +138,7 @@ func (e *Exchange) RevokeCredential(ctx context.Context, id CredentialID) error 
 // RotateRootKey proposes next as the exchange's root key, which ends the current one with all its
 // credentials and tokens. With the current root as key the change commits at once. With a keyper's
 // identity key it is one of the threshold of approvals that replace a lost or stolen root.
-// It succeeds once a majority of each market's gateways has stored the change, and may be repeated until then.
+// It succeeds once a majority of each market's voting gateways has stored the change, and may be repeated until then.
 func (c *Client) RotateRootKey(ctx context.Context, key ed25519.PrivateKey, next network.Identity) (RosterProposal, error) {
 	if _, err := c.ListRosterProposals(ctx); err != nil {
 		return RosterProposal{}, err

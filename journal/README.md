@@ -343,6 +343,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [No round got a proof while the gateways' leader reached too few keypers](bugs/no-proofs-below-the-threshold.md)
 - [A Node program did not exit after `watchReleases`](bugs/node-hung-after-a-watch.md)
 - [An empty node could not join if the only live founder was a named market's gateway](bugs/node-with-a-founder-of-another-market.md)
+- [Stopped non-voting gateways blocked a rotation of the root key, and openings](bugs/non-voting-gateways-blocked-a-rotation.md)
 - [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
 - [Non-voting gateways raised the number of refusals that ends a call](bugs/non-voting-gateways-in-refusals.md)
 - [Restored gateways of the old version call an upgraded survivor unreachable](bugs/old-version-misses-an-upgraded-survivor.md)

@@ -9,7 +9,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -20,7 +19,7 @@ func (f *Follower) SetCatchUpSource(hasCaughtUp func() bool) { f.hasCaughtUp = h
 
 // SyncRoster returns once this gateway has every roster that a registry majority held at the call.
 // A registry that is not current may have lost a roster in a restore, and cannot become current without the keypers.
-// So unless a current majority answers, the gateway also needs the rosters of a majority of its market's gateways.
+// So unless a current majority answers, the gateway also needs the rosters of a majority of its market's voting gateways.
 func (f *Follower) SyncRoster(ctx context.Context) error {
 	batch, err := f.probes.run(ctx)
 	if err != nil || batch.result.AssignmentCount != trigger.UnknownAssignmentCount {
@@ -45,10 +44,16 @@ func (f *Follower) SyncRoster(ctx context.Context) error {
 	return fmt.Errorf("%w, and %w", err, ErrRegistryNotCurrent)
 }
 
-// countUpToMajority calls peers until a majority has succeeded, or every call has ended.
-func countUpToMajority(ctx context.Context, peers []network.Identity, call transport.CallFunc[struct{}]) (successCount, majority int) {
-	majority = len(peers)/2 + 1
-	for result := range transport.CallAll(ctx, peers, call) {
+// countUpToMajority calls the voters among gateways until a majority of them has succeeded, or every call has ended.
+func countUpToMajority(ctx context.Context, gateways []network.Member, call transport.CallFunc[struct{}]) (successCount, majority int) {
+	var voters []network.Identity
+	for _, gateway := range gateways {
+		if !gateway.NonVoting {
+			voters = append(voters, gateway.Identity)
+		}
+	}
+	majority = len(voters)/2 + 1
+	for result := range transport.CallAll(ctx, voters, call) {
 		if result.Err == nil {
 			if successCount++; successCount == majority {
 				break
@@ -58,13 +63,12 @@ func countUpToMajority(ctx context.Context, peers []network.Identity, call trans
 	return successCount, majority
 }
 
-// fetchGatewayRosters imports the rosters of a majority of the latest roster's gateways, of which this node may be one.
+// fetchGatewayRosters imports the rosters of a majority of the latest roster's voting gateways, of which this node may be one.
 func (f *Follower) fetchGatewayRosters(ctx context.Context) error {
 	for {
 		chain := f.GetChain()
-		gateways := convert.Map(chain.GetGateways(), func(member network.Member) network.Identity { return member.Identity })
-		if answerCount, majority := countUpToMajority(ctx, gateways, f.fetchRosters); answerCount < majority {
-			return fmt.Errorf("%d gateways supplied their rosters, expected at least %d", answerCount, majority)
+		if answerCount, majority := countUpToMajority(ctx, chain.GetGateways(), f.fetchRosters); answerCount < majority {
+			return fmt.Errorf("%d voting gateways supplied their rosters, expected at least %d", answerCount, majority)
 		}
 		// An imported roster may list other gateways.
 		if f.GetChain() == chain {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -46,7 +45,7 @@ func (f *Follower) WaitSuperseded(ctx context.Context, roster *network.Roster) e
 	return fmt.Errorf("no registry majority serves roster version %d yet", roster.Version+1)
 }
 
-// CopyRosterToGateways returns once a majority of each market's gateways has synced the roster with version.
+// CopyRosterToGateways returns once a majority of each market's voting gateways has synced the roster with version.
 // SyncRoster then finds it at every gateway, also after a restore of the registry.
 func (f *Follower) CopyRosterToGateways(ctx context.Context, version uint64) error {
 	sendCopy := f.NewCopyCall(&peerpb.ScheduleHead{RosterVersion: version}, nil)
@@ -62,9 +61,8 @@ func (f *Follower) CopyRosterToGateways(ctx context.Context, version uint64) err
 	}
 	chain := f.GetChain()
 	for _, market := range chain.GetLatestRoster().ListMarkets() {
-		gateways := convert.Map(market.Gateways, func(member network.Member) network.Identity { return member.Identity })
-		if holderCount, majority := countUpToMajority(ctx, gateways, copyToGateway); holderCount < majority && len(gateways) > 0 {
-			return fmt.Errorf("%d gateways of market %q have stored roster version %d, expected at least %d; start the others and repeat the call",
+		if holderCount, majority := countUpToMajority(ctx, market.Gateways, copyToGateway); holderCount < majority && len(market.Gateways) > 0 {
+			return fmt.Errorf("%d voting gateways of market %q have stored roster version %d, expected at least %d; start the others and repeat the call",
 				holderCount, chain.SelectMarket(market.Name).GetMarketName(), version, majority)
 		}
 	}

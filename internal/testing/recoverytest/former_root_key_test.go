@@ -19,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -148,4 +149,36 @@ func TestRestoredRegistryDoesNotReviveTheFormerRootKeyAtAStaleGateway(t *testing
 			require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), err)
 		})
 	}
+}
+
+func TestStoppedNonVotingGatewaysBlockNeitherARotationNorAnOpening(t *testing.T) {
+	t.Parallel()
+	ctx := devnettest.NewContext(t)
+	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{
+		KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, NonVotingGatewayCount: 1, EpochDuration: time.Hour,
+	})
+	cluster.StartNodes()
+	registry, gateways := cluster.GetNodes(network.RoleRegistry)[0], cluster.GetNodes(network.RoleGateway)
+	connection, exchange := devnettest.Connect(t, cluster.Cluster)
+	require.NoError(t, exchange.EnrollTraders(ctx, client.Trader{Identity: getIdentity(cluster.TraderKey)}))
+	receipt, err := devnettest.SubmitBid(ctx, connection, cluster.TraderKey, []byte(payload))
+	require.NoError(t, err)
+	_, err = exchange.OpenRound(ctx, receipt.Round)
+	require.NoError(t, err)
+	gateways[1].Stop()
+
+	_, next, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	_, err = connection.RotateRootKey(ctx, cluster.ExchangeKey, getIdentity(next))
+	require.NoError(t, err)
+
+	// Without its keyper the restarted registry is not current.
+	devnettest.StopNodes(cluster.GetNodes(network.RoleKeyper)[0], registry)
+	registry.Start()
+	exchange, err = connection.NewExchange(next)
+	require.NoError(t, err)
+	time.Sleep(credential.MaxStaleness) // The gateway reuses the last answer of the current registry for this long.
+	opened, err := exchange.OpenRound(ctx, receipt.Round)
+	require.NoError(t, err)
+	require.Len(t, opened.Bids, 1)
 }
