@@ -52,6 +52,9 @@ var serviceRules = map[string]routeRule{
 	"GenerationService":    {anyone, []network.Role{network.RoleGateway}},
 	"GrantService":         {anyone, []network.Role{network.RoleGateway}},
 	"ProofService":         {anyone, []network.Role{network.RoleGateway}},
+	"AuctionService":       {anyone, []network.Role{network.RoleGateway}},
+	"AuctionProofService":  {anyone, []network.Role{network.RoleGateway}},
+	"ConsumerService":      {exchangeOnly, []network.Role{network.RoleGateway}},
 	"ExchangeService":      {exchangeOnly, []network.Role{network.RoleGateway}},
 	"CredentialService":    {exchangeOnly, []network.Role{network.RoleGateway}},
 	"OpeningService":       {exchangeOnly, []network.Role{network.RoleGateway}},
@@ -72,6 +75,9 @@ func listRoutes(t *testing.T) (routes []route) {
 		rule, found := serviceRules[string(procedure.Parent().Name())]
 		if !found {
 			t.Fatalf("serviceRules does not classify %s", procedure.FullName())
+		}
+		if name := procedure.Name(); name == "GetAuctionKey" || name == "SubmitAuctionCommand" {
+			rule.access = exchangeOnly
 		}
 		routes = append(routes, route{rule, http.MethodPost, formatPath(procedure)})
 	}
