@@ -417,6 +417,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The registry's record kept a market's former voters](bugs/stale-voters-in-the-record.md)
 - [Rounds opened late because the client's pairings starved](bugs/starved-pairings.md)
 - [A stopped group had no way on](bugs/stopped-group-without-a-way-on.md)
+- [`store verify` called a registry node with damaged slots intact](bugs/store-verify-skipped-the-slots.md)
 - [`store verify` gave wrong verdicts](bugs/store-verify-verdicts.md)
 - [Clients called a stored bid refused](bugs/stored-bids-called-refused.md)
 - [A stream ended on SIGHUP under nohup](bugs/stream-ended-under-nohup.md)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -105,6 +106,22 @@ func TestTornSlotLeavesThePreviousValueAndIsReported(t *testing.T) {
 				require.False(t, repaired.isIncomplete)
 			})
 		}
+	}
+}
+
+func TestVerifyFilesReportsEachDamagedSlot(t *testing.T) {
+	t.Parallel()
+	for index := range 2 {
+		r := openTestReplica(t, vfs.NewMem())
+		for number := range byte(3) {
+			r.syncValue(t, 1+number, 100)
+		}
+		slotName := r.files.getSlotName(index)
+		require.NoError(t, faultfs.FlipBit(r.directory.FS, r.directory.Join(slotName), 500))
+		damage, err := datadir.VerifyFiles(r.directory, "values")
+		require.NoError(t, err)
+		require.Len(t, damage, 1)
+		require.Equal(t, slotName, damage[0].File)
 	}
 }
 
