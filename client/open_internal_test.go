@@ -76,3 +76,15 @@ func FuzzParseRange(f *testing.F) {
 		}
 	})
 }
+
+func TestALargeRoundDecodesItsPointsLongBeforeItsTurn(t *testing.T) {
+	pending := make([]*pendingRound, maxWatchedRoundCount)
+	for index := range pending {
+		pending[index] = &pendingRound{throttle: newThrottle(allowance{})}
+	}
+	small, large := pending[len(pending)-2], pending[len(pending)-1]
+	large.byteCount.Store(maxWorkingBytes)
+	divideAllowances(pending)
+	require.False(t, small.allowance.Load().mayDeriveKeys)
+	require.True(t, large.allowance.Load().mayDeriveKeys)
+}

@@ -167,7 +167,8 @@ func divideAllowances(pending []*pendingRound) {
 		// A round gets only a little more than it has, so that the growth of earlier ones does not wake it.
 		size := round.byteCount.Load()
 		neededBytes := (size/maxReplayBytes + 2) * maxReplayBytes
-		mayDeriveKeys := index+1 < workingRoundCount && usedBytes < maxWorkingBytes
+		// Decoding the points of a large round takes longer than workingRoundCount short periods.
+		mayDeriveKeys := (index+1 < workingRoundCount || size >= maxWorkingBytes) && usedBytes < maxWorkingBytes
 		round.setAllowance(allowance{min(budget-min(usedBytes, budget), neededBytes), mayDeriveKeys})
 		usedBytes += size
 	}

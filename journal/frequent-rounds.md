@@ -54,6 +54,23 @@ The cost: with cores of its own, a gateway's receipts during a large round take 
 
 Parts of 32 values instead of 64 took 2.5 ms off the third row's median.
 
+A later run compared the code's rule with halving at a wait of three times the CPU time, and with no limit. Split, all three gave 31 / 35 or 36.
+Shared, with six rounds of 8,000 bids each, their receipts were 78 / 101, 68 / 109 and 88 / 117. The first two still had one pause of 17 and 33 ms, so the rule makes pauses shorter and does not remove them.
+
+## Failures
+
+Split, with the faults of `venue-faults` and a paused follower, two of seven keypers failing, one run of 714 rounds: plaintexts at 31 / 68 / 125 as p50 / p99 / maximum.
+With a gateway paused for 3 s, the slowest round took 44, so the scheduler moves its parts in time without any timeout. Six of the seven rounds above 70 fell into 1.5 s around the keypers' pause, and were slow in their pairings; the host withheld 48 CPU-seconds in this run.
+Every bid got a receipt. One round had no anchor, when both leaders were paused.
+
+## A closing round
+
+Split, a round of 500,000 bids among small ones, with one encapsulation for each of 10,000 traders: it was anchored, and open after 466. The next rounds were open within 70 themselves, but waited for it, because
+`OpenRounds` yields in order. From one second later the slowest took 23, and the release p99 of the run was 19. The client's tree was ready only 104 after the trigger, on four cores.
+
+With a fresh encapsulation in each bid, one second needs 75 cores with AVX-512 for the pairings and 8 for the check, before any slack. That was not run.
+A large round now decodes its points as soon as it is watched, because 32 periods of 100 ms are too short for that.
+
 ## A backlog of small rounds
 
 `round stream` replayed 600 rounds of 30 bids, with AVX-512 on a busy machine. The client's CPU time was the limit, at 16.5 ms a round, of which the pairings are 3.
@@ -67,3 +84,12 @@ Parts of 32 values instead of 64 took 2.5 ms off the third row's median.
 | Sums for a check that a small round never uses | 4% | Not computed |
 
 Together they left 9.0 ms. The shares are from one profile, and the changes were not timed singly.
+
+A gateway also held back every key of a backlog until its last round was released, to leave the cores to the keypers. With 6,000 rounds the first ones would then miss
+[promise 8](../docs/promises.md), and release and opening could not overlap. That wait now ends 2 s after the backlog's start. Test: `releasedriver.TestKeysOfALongBacklogStopYieldingWithinTheOpeningDeadline`.
+
+## What was not changed
+
+- **The client's CPU after the trigger.** `BenchmarkVerifiedRound` gives 12.9 µs a bid with AVX-512, without HTTP. Over a third of it is the check's multiplications, and a quarter decompression. No step has a cheap gain.
+- **A gateway's CPU with one bid per request.** Five gateways took 3,000 bids/s on 2,000 connections without TLS, at about 650 µs a bid including the fixed cost. The profile is flat: system calls 19%,
+  HTTP/2 outside the handlers 17% with its share of those, signatures and receipts 10%, growing the handlers' stacks 5%, points 3% and reading `/proc/stat` 2%. The goal of 250 µs needs another HTTP server.
