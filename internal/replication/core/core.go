@@ -246,9 +246,9 @@ func (c *Core) Tick(proposedBytes uint64) {
 // CheckHeartbeat is due at every election.GetHeartbeatInterval between two ticks.
 func (c *Core) CheckHeartbeat() {
 	c.leadership.Tick(c.view.Now, c.leadership.getFarthestRoundTrip())
-	if c.view.IsLeader() {
+	if c.view.IsLeader() && c.leadership.NeedsFastHeartbeats() {
 		c.sendHeartbeats()
-	} else if c.leadership.detectLeaderFailure() {
+	} else if !c.view.IsLeader() && c.leadership.detectLeaderFailure() {
 		c.forgetLeader()
 	}
 	if c.handleReady(); !c.view.HasLeader() {

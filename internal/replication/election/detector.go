@@ -12,6 +12,9 @@ const (
 	usualLeaderTimeout = 4 * TickInterval
 	// minLeaderTimeout is what fast failover reaches once no heartbeat has been late for about 20 s.
 	minLeaderTimeout = TickInterval
+	// From distantRoundTrip on, a follower keeps usualLeaderTimeout. A leader omits the additional heartbeats
+	// from twice that, because each follower is then distant from the leader or from its farthest voter.
+	distantRoundTrip = 20 * time.Millisecond
 	// maxLeaderTimeout keeps a failover within the 3 s in which a round must open.
 	maxLeaderTimeout = 2 * time.Second
 	// jitterFactor is the ratio of the leader timeout to the recent jitter.
@@ -61,13 +64,19 @@ func (m *Machine) Tick(now time.Time, roundTrip time.Duration) {
 	d := &m.detector
 	d.isLossExpected = m.IsEveryMajorityLossy()
 	d.jitter -= d.jitter / (jitterDecayTime / d.heartbeatInterval)
-	if d.heartbeatInterval < TickInterval {
+	if d.heartbeatInterval == TickInterval || roundTrip >= distantRoundTrip {
+		d.baseTimeout = usualLeaderTimeout
+	} else {
 		d.baseTimeout = max(minLeaderTimeout, d.baseTimeout-d.baseTimeout/(baseDecayTime/d.heartbeatInterval))
 	}
 	// A machine that delays this process's ticks probably delays the leader's too.
 	d.recordJitter(now.Sub(d.lastTickAt) - d.heartbeatInterval)
 	d.lastTickAt, d.roundTrip = now, min(roundTrip, maxLeaderTimeout/4)
 }
+
+// NeedsFastHeartbeats reports whether a follower may rely on heartbeats between two ticks. Between regions they would gain
+// nothing. Each can also be lost and hold up the statuses behind it, which makes the leader's links look lossier than the others.
+func (d *detector) NeedsFastHeartbeats() bool { return d.roundTrip < 2*distantRoundTrip }
 
 // CheckLeader counts one tick of silence, and reports whether the follower should
 // forget its leader. incarnation identifies the leader's process.

@@ -84,8 +84,13 @@ func TestFastFailoverNeedsPunctualHeartbeats(t *testing.T) {
 	require.Equal(t, 67*millisecond, measureAfter(25*time.Second))
 	s.RecordStatus(s.now, leaderIncarnation)
 	require.Equal(t, 133*millisecond, measureAfter(0), "after a false suspicion")
-	s.scriptRoundTrip = 80 * millisecond
-	require.Equal(t, 183*millisecond, measureAfter(time.Minute), "regions")
+	require.True(t, s.NeedsFastHeartbeats())
+	s.scriptRoundTrip = distantRoundTrip
+	require.Equal(t, 217*millisecond, measureAfter(time.Minute), "regions")
+	require.True(t, s.NeedsFastHeartbeats(), "another follower may be near to all voters")
+	s.scriptRoundTrip = 2 * distantRoundTrip
+	s.tickAfter(interval)
+	require.False(t, s.NeedsFastHeartbeats())
 }
 
 func TestOwnPauseIsNotTheLeadersSilence(t *testing.T) {
