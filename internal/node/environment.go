@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/dialer"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/rawtcp"
 )
 
 // Environment is everything outside the process that a node depends on. The
@@ -32,6 +33,7 @@ type Environment struct {
 // NewEnvironment returns the real file system, clock, network, cores and standard error.
 func NewEnvironment() Environment {
 	tcp := dialer.New(congestion.SelectForLatency)
+	tcp.WrapSockets(rawtcp.Wrap)
 	return Environment{
 		FS:  vfs.Default,
 		Now: time.Now,
@@ -46,5 +48,9 @@ func NewEnvironment() Environment {
 }
 
 func listenTCP(address string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: congestion.SelectForLatency}).Listen(context.Background(), "tcp", address)
+	listener, err := (&net.ListenConfig{Control: congestion.SelectForLatency}).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return rawtcp.Listener{Listener: listener}, nil
 }

@@ -50,6 +50,14 @@ func New(control func(protocol, address string, socket syscall.RawConn) error) *
 	return &Dialer{connect: (&net.Dialer{Control: control}).DialContext, resolve: resolveQuery, hosts: map[string]*host{}}
 }
 
+// WrapSockets passes the result of each attempt to connect through wrap. Call it before the first dial.
+func (d *Dialer) WrapSockets(wrap func(net.Conn, error) (net.Conn, error)) {
+	connect := d.connect
+	d.connect = func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		return wrap(connect(ctx, protocol, address))
+	}
+}
+
 // DialContext is that of net.Dialer for the protocol "tcp". Only ctx limits the time to connect.
 func (d *Dialer) DialContext(ctx context.Context, protocol, address string) (net.Conn, error) {
 	name, port, err := net.SplitHostPort(address)
@@ -144,23 +152,28 @@ func raceAddresses(
 	return nil, cmp.Or[error](firstErr, &net.OpError{Op: "dial", Net: "tcp", Addr: &net.IPAddr{IP: started[0].AsSlice()}, Err: ctx.Err()})
 }
 
+type socketConn interface {
+	net.Conn
+	syscall.Conn
+}
+
 // watchedConn finds an address that accepts connections but never answers, as a proxy without a backend does.
 type watchedConn struct {
-	*net.TCPConn
+	socketConn
 	hasRead   atomic.Bool
 	onSilence func()
 }
 
 // watchConnection calls onSilence if conn is closed before it has delivered a byte.
 func watchConnection(conn net.Conn, onSilence func()) net.Conn {
-	if socket, isSocket := conn.(*net.TCPConn); isSocket {
-		return &watchedConn{TCPConn: socket, onSilence: sync.OnceFunc(onSilence)}
+	if socket, isSocket := conn.(socketConn); isSocket {
+		return &watchedConn{socketConn: socket, onSilence: sync.OnceFunc(onSilence)}
 	}
 	return conn
 }
 
 func (c *watchedConn) Read(buffer []byte) (int, error) {
-	count, err := c.TCPConn.Read(buffer)
+	count, err := c.socketConn.Read(buffer)
 	if count > 0 {
 		c.hasRead.Store(true)
 	}
@@ -171,5 +184,5 @@ func (c *watchedConn) Close() error {
 	if !c.hasRead.Load() {
 		c.onSilence()
 	}
-	return c.TCPConn.Close()
+	return c.socketConn.Close()
 }
