@@ -157,10 +157,10 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 				m.counts.InvalidItems++
 				m.ignoreClaims(now, chosen.sender)
 			case chosen.Stage == StageKey:
-				m.forwardClaim(state, chosen.Value)
+				m.forwardClaim(now, state, chosen.Value)
 				m.setKey(now, state, chosen.Key)
 			default:
-				m.forwardClaim(state, chosen.Value)
+				m.forwardClaim(now, state, chosen.Value)
 				m.finishRound(state.newRelease(chosen.Key, chosen.Signature))
 			}
 		}
@@ -170,8 +170,8 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 
 // forwardClaim announces a verified value of a backlog's round for which this node has become a combiner.
 // Its sender may be a liar that serves only the combiners, so that they leave the other members waiting.
-func (m *Machine) forwardClaim(state *roundState, value Value) {
+func (m *Machine) forwardClaim(now time.Time, state *roundState, value Value) {
 	if state.divided && state.requestedAll && !state.finished {
-		m.announceValue(state, value)
+		m.announceValue(now, state, value)
 	}
 }

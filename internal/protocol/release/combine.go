@@ -192,10 +192,10 @@ func (m *Machine) applyCombination(now time.Time, c *combination) {
 			state.stages[c.stage].combineAt = now.Add(combineRetryDelay)
 		}
 	case c.stage == StageKey:
-		m.announceValue(state, Value{Round: state.round, Stage: c.stage, Key: c.value})
+		m.announceValue(now, state, Value{Round: state.round, Stage: c.stage, Key: c.value})
 		m.setKey(now, state, c.value)
 	default:
-		m.announceValue(state, Value{Round: state.round, Stage: c.stage, Key: *state.key, Signature: c.value})
+		m.announceValue(now, state, Value{Round: state.round, Stage: c.stage, Key: *state.key, Signature: c.value})
 		m.finishRound(state.newRelease(*state.key, c.value))
 	}
 }

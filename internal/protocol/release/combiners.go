@@ -102,11 +102,11 @@ func (m *Machine) pushToSkipped(now time.Time, state *roundState) {
 }
 
 // announceValue sends a value that the node has combined to those that wait for it.
-func (m *Machine) announceValue(state *roundState, value Value) {
+func (m *Machine) announceValue(now time.Time, state *roundState, value Value) {
 	var recipients []*peer
 	switch committee := state.committee; {
 	case !committee.isMember:
-		if !state.divided && m.config.IsGateway(m.config.Self) {
+		if !state.divided && m.config.IsGateway(m.config.Self) && m.needsRelay(now, state, value.Stage) {
 			recipients = committee.members
 		}
 	case state.divided:

@@ -8,12 +8,15 @@ import (
 )
 
 // A member must have a live round's key before it can sign, and a distant combiner costs it one more trip.
-// Gateways combine every round anyway, on more cores, so they relay what they combine. A member with neither
+// Gateways combine every round anyway, on more cores, so they relay what they combine unless the key was fast. A member with neither
 // a near combiner nor a near gateway subscribes: it asks all members ahead of time for their shares.
 //
 // As with the combiners, only cost depends on this. Every relayed value is verified. See journal/release-relay.md.
 
 const (
+	// A gateway that has a key within minRelayedKeyLatency of its trigger is near to the members, and so are their
+	// combiners. Its writes to every member would only delay its opening. See journal/round-fixed-cost.md.
+	minRelayedKeyLatency = nearKeyLatency / 2
 	// A relay counts as distant once keys take this much longer than they did with a subscription.
 	relayTolerance = 20 * time.Millisecond
 	// A member repeats that measurement once in this many rounds, because a slow round may have distorted it.
@@ -31,6 +34,15 @@ func (m *Machine) recordKeyLatency(state *roundState, latency time.Duration) {
 	}
 	d.subscribedLatency = min(d.subscribedLatency, latency)
 	d.hasNearRelay = len(state.stages[StageKey].relays) > 0 && latency <= d.subscribedLatency+relayTolerance
+}
+
+// needsRelay reports whether a gateway sends the members the value of stage that it has just combined.
+func (m *Machine) needsRelay(now time.Time, state *roundState, stage Stage) bool {
+	latency := m.distance.lastKeyLatency
+	if stage == StageKey {
+		latency = now.Sub(state.activatedAt)
+	}
+	return !state.isPushed(now) || latency >= minRelayedKeyLatency
 }
 
 // subscribeAhead requests all shares of a coming round if the node has to combine that one itself.

@@ -47,3 +47,24 @@ func TestKeypersCombineOnlyWithoutAWorkingGatewayInTheirRegion(t *testing.T) {
 		})
 	}
 }
+
+func TestGatewayRelaysOnlyASlowKey(t *testing.T) {
+	t.Parallel()
+	const keyperCount, roundCount = 7, 4
+	for trip, expectedCount := range map[time.Duration]int{time.Millisecond: 0, 20 * time.Millisecond: 2 * keyperCount * roundCount} {
+		cluster := releasetest.NewCluster(t, releasetest.Options{
+			NodeCount: keyperCount + 1, GatewayCount: 1, Period: time.Second, EpochRounds: 100, Seed: 1,
+			GetCommittee: func(network.Epoch) (uint64, int, int, int) { return 0, 0, keyperCount, 5 },
+		})
+		cluster.GetDelay = func(_, _ *releasetest.Node) time.Duration { return trip }
+		cluster.Run(2*time.Second + halfSecond)
+		valueCount := 0
+		cluster.Nodes[keyperCount].EditMessage = func(message *release.Message) *release.Message {
+			valueCount += len(message.Values)
+			return message
+		}
+		cluster.Run(roundCount * time.Second)
+		cluster.RequireReleased(cluster.Nodes, cluster.Trigger)
+		require.Equal(t, expectedCount, valueCount, trip)
+	}
+}
