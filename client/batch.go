@@ -271,6 +271,7 @@ func (s *batchSender) sendUntilAnswered(b *batch, items []*submission) (remainin
 	}
 	// The hedge delay grows with the latency, so that overload is not multiplied.
 	start, answers := time.Now(), &batchAnswers{items: items}
+	answers.timeout = min(max(2*s.client.genesis.GetPeriod(), hedgeDelay)+2*s.latency.getMean(), maxHedgeWait)
 	orderGateways := s.latency.preferNear
 	if hasOrderedBid(items) {
 		orderGateways = s.latency.preferPinned

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -16,7 +17,9 @@ import (
 
 // batchAnswers merges the answers to the copies of one request. It is safe for concurrent use.
 type batchAnswers struct {
-	items    []*submission
+	items []*submission
+	// timeout bounds a wait for pending copies, whose gateway may be paused.
+	timeout  time.Duration
 	finished wakeup.Broadcast
 
 	mutex        sync.Mutex
@@ -61,28 +64,28 @@ func (a *batchAnswers) finishCopy(gateway *endpoint, verdicts []*tuvalov1.Verdic
 	}
 }
 
-// waitForOtherCopies returns once no pending copy can settle a shed bid, or after maxHedgeWait.
+// waitForOtherCopies returns once no pending copy can settle a shed bid, or after the timeout.
 func (a *batchAnswers) waitForOtherCopies(ctx context.Context) {
 	a.waitWhilePending(ctx, func() bool {
 		return slices.ContainsFunc(a.outcomes, func(outcome batchOutcome) bool { return isShed(outcome.verdict) })
 	})
 }
 
-// waitForPendingCopies returns once a copy has been answered or none is pending, or after maxHedgeWait.
+// waitForPendingCopies returns once a copy has been answered or none is pending, or after the timeout.
 func (a *batchAnswers) waitForPendingCopies(ctx context.Context) {
 	a.waitWhilePending(ctx, func() bool { return a.outcomes == nil })
 }
 
 // waitWhilePending calls isUnsettled with the mutex held.
 func (a *batchAnswers) waitWhilePending(ctx context.Context, isUnsettled func() bool) {
-	ctx, cancel := context.WithTimeout(ctx, maxHedgeWait)
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	for {
 		finished := a.finished.GetChannel()
 		a.mutex.Lock()
 		isOpen := a.pendingCount > 0 && isUnsettled()
 		a.mutex.Unlock()
-		if !isOpen || !wakeup.Wait(ctx, finished, maxHedgeWait) {
+		if !isOpen || !wakeup.Wait(ctx, finished, a.timeout) {
 			return
 		}
 	}

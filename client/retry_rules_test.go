@@ -93,7 +93,7 @@ func TestRetryRulesFollowTheSharedTable(t *testing.T) {
 	}
 
 	for _, test := range table.Cases {
-		t.Run(test.Name, func(t *testing.T) { requireScriptedOutcome(t, test.Answers, test.Outcome) })
+		t.Run(test.Name, func(t *testing.T) { requireScriptedOutcome(t, time.Second, test.Answers, test.Outcome) })
 	}
 }
 
@@ -107,13 +107,18 @@ func TestOverloadedHedgeWaitsForTheFirstCopy(t *testing.T) {
 		"the first decides":   {[]string{"slow refusal too_late", "overloaded rate_limited"}, "refusal too_late"},
 		"the first is silent": {[]string{"silence", "overloaded rate_limited", "refusal too_late"}, "refusal too_late"},
 	} {
-		t.Run(name, func(t *testing.T) { requireScriptedOutcome(t, test.answers, test.outcome) })
+		t.Run(name, func(t *testing.T) { requireScriptedOutcome(t, time.Second, test.answers, test.outcome) })
 	}
 }
 
+func TestShortPeriodEndsTheWaitForASilentCopy(t *testing.T) {
+	answers := []string{"slow refusal too_late", "overloaded rate_limited", "refusal too_late"}
+	requireScriptedOutcome(t, 100*time.Millisecond, answers, "refusal too_late")
+}
+
 // requireScriptedOutcome submits one bid, whose requests must get exactly answers.
-func requireScriptedOutcome(t *testing.T, answers []string, outcome string) {
-	genesis := networktest.New(t, networktest.Options{}).Genesis
+func requireScriptedOutcome(t *testing.T, period time.Duration, answers []string, outcome string) {
+	genesis := networktest.New(t, networktest.Options{Period: period}).Genesis
 	sealed, err := bid.Parse(append([]byte{1}, make([]byte, bid.MaxSealedSize-1)...))
 	require.NoError(t, err)
 	// A bid that has been sent before needs no status, which the scripted nodes do not serve.
