@@ -166,7 +166,7 @@ type NodeStatus struct {
 	IntakeLimited bool `protobuf:"varint,61,opt,name=intake_limited,json=intakeLimited,proto3" json:"intake_limited,omitempty"`
 	// While intake_limited is set, the name of the gateway whose link or disk those commits wait for.
 	IntakeLimitingPeer string `protobuf:"bytes,62,opt,name=intake_limiting_peer,json=intakeLimitingPeer,proto3" json:"intake_limiting_peer,omitempty"`
-	// The largest cutoff margin that a gateway needed to offer any of its last 60 bid sets in time, or 0 before
+	// The largest cutoff margin that a gateway needed to offer any of its recent bid sets in time, or 0 before
 	// the first. An anchor needs only one gateway's offer, so the lowest value among a market's voters counts.
 	NeededMarginMs uint32 `protobuf:"varint,63,opt,name=needed_margin_ms,json=neededMarginMs,proto3" json:"needed_margin_ms,omitempty"`
 	// Gateways: the consumers of their market.
@@ -467,6 +467,7 @@ func (x *NodeStatus) GetConsumers() []*Consumer {
 type AnchorStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most recent rounds since the gateway started, at most 60, and how many of them have an anchor.
+	// With a period below 1 s, this count and those of failure_cause are up to ten times as large.
 	RoundCount    uint32 `protobuf:"varint,1,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
 	AnchoredCount uint32 `protobuf:"varint,2,opt,name=anchored_count,json=anchoredCount,proto3" json:"anchored_count,omitempty"`
 	// The current epoch's registry nodes that the gateway reaches, and how many must sign an anchor.

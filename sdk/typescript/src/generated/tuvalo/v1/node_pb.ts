@@ -281,7 +281,7 @@ export type NodeStatus = Message<"tuvalo.v1.NodeStatus"> & {
   intakeLimitingPeer: string;
 
   /**
-   * The largest cutoff margin that a gateway needed to offer any of its last 60 bid sets in time, or 0 before
+   * The largest cutoff margin that a gateway needed to offer any of its recent bid sets in time, or 0 before
    * the first. An anchor needs only one gateway's offer, so the lowest value among a market's voters counts.
    *
    * @generated from field: uint32 needed_margin_ms = 63;
@@ -309,6 +309,7 @@ export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
 export type AnchorStatus = Message<"tuvalo.v1.AnchorStatus"> & {
   /**
    * The most recent rounds since the gateway started, at most 60, and how many of them have an anchor.
+   * With a period below 1 s, this count and those of failure_cause are up to ten times as large.
    *
    * @generated from field: uint32 round_count = 1;
    */
