@@ -1,7 +1,7 @@
 # The fixed CPU cost of a round
 
 The goal was to halve the CPU of an empty round in every role, and to return a registry node's at peak to that of a8101f2.
-It was missed: three changes were measured, and none was kept.
+It was missed twice. The first attempt kept none of three changes, and [the second](#second-attempt) saved about a tenth.
 
 ## The profile
 
@@ -60,8 +60,34 @@ One unchanged run there had 11 violations and a release p99 of 10 s, while the h
 2. `quorum.Replica` appends to a log. Today each sync creates, syncs and renames a file, and syncs its directory.
 3. The registry's confirmations take the keypers' spacing of 40 ms instead of 10. A receipt waits for both.
 4. An empty round causes 2.7 confirmations at the keypers per gateway. Find which could share one.
-5. Every gateway sends the key and the release to every keyper: 128 writes, while the opening runs.
-6. A sender writes to an idle socket itself, instead of waking the connection's goroutine.
-7. Pings travel with heartbeats, and a response counts as a pong.
 
 Below a period of 250 ms, DKG work still does not yield to live rounds.
+
+## Second attempt
+
+The goal for an empty round at 100 ms was 5 ms in a keyper, 7.5 in a registry node and 16 in a gateway.
+
+Runs of separate builds had been too noisy. So one build switched between the options every 3 s, by the wall clock, in one network of 64 keypers.
+These are the ranges of six or nine such intervals from three runs, on 32 quiet virtual cores. CPU is in ms per round, and a latency is an interval's median in ms.
+Each row after the second includes the second only.
+
+| | Keyper | Registry | Gateway | Plaintext | Opening |
+|---|---|---|---|---|---|
+| Unchanged | 11.4 to 12.4 | 23.7 to 25.0 | 55.8 to 59.9 | 10.9 to 12.5 | 20.6 to 22.7 |
+| **Raw system calls on sockets** | 11.1 to 11.4 | 21.5 to 22.3 | 52.0 to 54.7 | 10.6 to 11.9 | 20.0 to 22.1 |
+| Gateways relay the key, but not the release | 10.7 to 11.5 | 21.7 to 22.4 | 49.3 to 53.8 | 10.4 to 12.8 | 17.1 to 18.0 |
+| **Gateways relay neither** | 10.7 to 11.9 | 21.2 to 23.1 | 48.7 to 55.3 | 9.2 to 11.0 | 17.2 to 20.5 |
+| A sender writes to an idle socket itself | 10.8 to 12.3 | 20.3 to 22.9 | 49.9 to 60.9 | 10.5 to 11.8 | 18.5 to 21.2 |
+| **Only the nearest open rounds are read often** | 10.9 to 11.5 | 21.5 to 22.3 | 50.7 to 54.8 | 11.2 to 12.8 | 19.4 to 21.5 |
+
+- **Raw system calls** halved the monitor thread's share in a profile of 16 keypers, from 7 to 13% to 3 to 8%. Files still wake it. While it sleeps, until the process's next timer
+  or ordinary system call, no goroutine is preempted. A build with the race detector uses the usual calls.
+- **The relays** were a cost in latency more than in CPU. A gateway now sends them only if its key took 15 ms, so regions keep them. In one site,
+  a round whose three combiners have all just failed now waits 50 ms for its signature, but not for its plaintexts.
+- **Direct writes** gained nothing, even in a form that may block its caller. The goroutine that they save runs on a thread that is already awake.
+- **Fewer reads** are within the noise here. With ten keypers they took a gateway from 27.9 to 32.4 ms to 26.0 to 31.7. They pay for [preparing twenty rounds](round-limits.md) instead of two.
+- **Pings** were not changed. They are about eight of a keyper's frames in a round, of which half could travel with heartbeats: an estimated 0.2 ms.
+
+The first run of this comparison was useless: its host withheld as much CPU time as it gave, and a median plaintext took up to 585 ms.
+
+What remains is spread over hundreds of messages in each round, most of which wake a thread. Reaching the goal needs fewer messages per round, not cheaper ones.
