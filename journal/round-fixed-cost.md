@@ -84,6 +84,7 @@ Each row after the second includes the second only.
   or ordinary system call, no goroutine is preempted. A build with the race detector uses the usual calls.
 - **The relays** were a cost in latency more than in CPU. A gateway now sends them only if its key took 15 ms, so regions keep them. In one site,
   a round whose three combiners have all just failed now waits 50 ms for its signature, but not for its plaintexts.
+  A gateway then sends the key after all. Without that, keypers that reach the gateways but not each other would have stopped releasing.
 - **Direct writes** gained nothing, even in a form that may block its caller. The goroutine that they save runs on a thread that is already awake.
 - **Fewer reads** are within the noise here. With ten keypers they took a gateway from 27.9 to 32.4 ms to 26.0 to 31.7. They pay for [preparing twenty rounds](round-limits.md) instead of two.
 - **Pings** were not changed. They are about eight of a keyper's frames in a round, of which half could travel with heartbeats: an estimated 0.2 ms.

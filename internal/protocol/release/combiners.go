@@ -106,7 +106,7 @@ func (m *Machine) announceValue(now time.Time, state *roundState, value Value) {
 	var recipients []*peer
 	switch committee := state.committee; {
 	case !committee.isMember:
-		if !state.divided && m.config.IsGateway(m.config.Self) && m.needsRelay(now, state, value.Stage) {
+		if !state.divided && m.config.IsGateway(m.config.Self) && m.decideRelay(now, state, value.Stage) {
 			recipients = committee.members
 		}
 	case state.divided:

@@ -299,6 +299,7 @@ func (m *Machine) Flush(now time.Time) Output {
 		}
 		m.prepareRelease(state)
 		m.pushToSkipped(now, state)
+		m.relayPostponedKey(now, state)
 		m.requestShares(now, state, queue.addRound(state))
 	}
 	m.prepareNextRound(now)

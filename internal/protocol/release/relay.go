@@ -36,13 +36,22 @@ func (m *Machine) recordKeyLatency(state *roundState, latency time.Duration) {
 	d.hasNearRelay = len(state.stages[StageKey].relays) > 0 && latency <= d.subscribedLatency+relayTolerance
 }
 
-// needsRelay reports whether a gateway sends the members the value of stage that it has just combined.
-func (m *Machine) needsRelay(now time.Time, state *roundState, stage Stage) bool {
-	latency := m.distance.lastKeyLatency
-	if stage == StageKey {
-		latency = now.Sub(state.activatedAt)
+// decideRelay reports whether a gateway sends the members the value of stage that it has just combined. It postpones a fast key.
+func (m *Machine) decideRelay(now time.Time, state *roundState, stage Stage) bool {
+	age := now.Sub(state.activatedAt)
+	if stage == StageSignature {
+		return !state.live || age >= minFallbackDelay || m.distance.lastKeyLatency >= minRelayedKeyLatency
 	}
-	return !state.isPushed(now) || latency >= minRelayedKeyLatency
+	state.isKeyRelayPostponed = state.live && age < minRelayedKeyLatency
+	return !state.isKeyRelayPostponed
+}
+
+// relayPostponedKey runs while a round is unfinished. The members may be unable to reach each other.
+func (m *Machine) relayPostponedKey(now time.Time, state *roundState) {
+	if state.isKeyRelayPostponed && !state.finished && m.isDue(now, state.activatedAt.Add(minFallbackDelay)) {
+		state.isKeyRelayPostponed = false
+		m.announceValue(now, state, Value{Round: state.round, Stage: StageKey, Key: *state.key})
+	}
 }
 
 // subscribeAhead requests all shares of a coming round if the node has to combine that one itself.

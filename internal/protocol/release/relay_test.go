@@ -68,3 +68,19 @@ func TestGatewayRelaysOnlyASlowKey(t *testing.T) {
 		require.Equal(t, expectedCount, valueCount, trip)
 	}
 }
+
+func TestNearGatewayServesKeypersThatCannotReachEachOther(t *testing.T) {
+	t.Parallel()
+	const keyperCount = 7
+	cluster := releasetest.NewCluster(t, releasetest.Options{
+		NodeCount: keyperCount + 1, GatewayCount: 1, Period: time.Second, EpochRounds: 100, Seed: 1,
+		GetCommittee: func(network.Epoch) (uint64, int, int, int) { return 0, 0, keyperCount, 5 },
+	})
+	cluster.GetDelay = func(_, _ *releasetest.Node) time.Duration { return time.Millisecond }
+	cluster.Run(2*time.Second + halfSecond)
+	cluster.IsLost = func(from, to *releasetest.Node) bool {
+		return from != nil && from != to && max(from.Index, to.Index) < keyperCount
+	}
+	cluster.Run(2 * time.Second)
+	requireLatency(t, cluster, cluster.Nodes, 3, 4, 70*time.Millisecond)
+}

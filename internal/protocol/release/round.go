@@ -16,6 +16,8 @@ type roundState struct {
 	stages    [stageCount]stageState
 	// key is nil until it has been verified.
 	key *network.G2
+	// isKeyRelayPostponed is set at a gateway that has combined the key, but has not sent it to the members.
+	isKeyRelayPostponed bool
 	// isReleasePrepared is set once a job has been started for Backend.Prepare of the release.
 	isReleasePrepared bool
 	// finished tells a job's result that the round has left Machine.rounds.
