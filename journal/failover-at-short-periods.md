@@ -53,6 +53,9 @@ Both versions still paced their confirmations by 40 ms, and waited 2 s for a fir
 | Two registry nodes paused | 904 to 907 → 63 to 68 | 56 to 63 → 54 to 60 | 10 | 0 |
 | Either leader stopped with SIGTERM | 19 to 23 → 19 to 22 | 56 to 134 → 59 to 108 | 0 | 0 |
 
+Once only the leader confirmed, six runs with 32 keypers and 3,000 bids/s paused the gateways' leader for 3 s. In the 4.5 s around it every bid got a receipt,
+with a p99 of 89 to 130 ms and at most 144. The longest plaintext took 42 ms, and one run lost one anchor.
+
 ## False elections
 
 A timeout of 50 ms would depose healthy leaders on a busy machine. So a follower starts at 200 ms, and lowers that with a half-life of 10 s.
@@ -71,7 +74,7 @@ Distant gateways now keep the usual heartbeats and timeout, which gave the last 
 ## Misses
 
 - **A paused gateway leader can still cost one anchor.** The election takes 55 to 75 ms, and the margin is 50. A margin of 100 ms would cover it.
-- **A paused gateway still costs some bids that are sent 150 ms ahead.** The send margin withholds a hedge from 100 ms before the trigger, and the hedge is due after 25 ms and twice the mean latency.
+- **A paused gateway costs bids that are sent 150 ms ahead, if receipts are slow.** The send margin withholds a hedge from 100 ms before the trigger, and the hedge is due after 25 ms and twice the mean latency.
 - **Two registry nodes that restart still cost 14 rounds beyond their absence.** A node may have signed up to 1.25 s ahead, and its disk may be a backup.
   Offering at most 200 ms ahead would save nine rounds, but a node could then sign twice across an upgrade from the longer window, and distant registry nodes would miss offers.
   A node is not ready while it abstains, so a restart of one node after another loses nothing.

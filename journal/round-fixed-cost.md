@@ -89,6 +89,13 @@ Each row after the second includes the second only.
 - **Fewer reads** are within the noise here. With ten keypers they took a gateway from 27.9 to 32.4 ms to 26.0 to 31.7. They pay for [preparing twenty rounds](round-limits.md) instead of two.
 - **Pings** were not changed. They are about eight of a keyper's frames in a round, of which half could travel with heartbeats: an estimated 0.2 ms.
 
-The first run of this comparison was useless: its host withheld as much CPU time as it gave, and a median plaintext took up to 585 ms.
+Under load, raw calls and the omitted relays together cost no latency. With 32 keypers, 3,000 bids/s and a DKG every 15 s, three alternating runs each:
+
+| | Keyper | Registry | Gateway | Plaintext p50 | p99 |
+|---|---|---|---|---|---|
+| Before | 15.1 to 16.1 | 32.5 to 36.2 | 113 to 132 | 28.3 to 32.2 | 38.9 to 48.9 |
+| After | 14.3 to 14.8 | 30.1 to 32.2 | 107 to 114 | 27.4 to 28.5 | 35.8 to 42.2 |
+
+The first run of the comparison of options was useless: its host withheld as much CPU time as it gave, and a median plaintext took up to 585 ms.
 
 What remains is spread over hundreds of messages in each round, most of which wake a thread. Reaching the goal needs fewer messages per round, not cheaper ones.
