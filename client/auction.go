@@ -106,16 +106,9 @@ func (c *Client) fetchAuction(ctx context.Context, plan callPlan, request *tuval
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil, fmt.Errorf("%w: market %q has none with the name %.80q", ErrUnknownAuction, c.GetChain().GetMarketName(), request.GetName())
 	} else if err != nil {
-		return nil, fmt.Errorf("get auction %.80q: %w", request.GetName(), explainMissingAuctions(err))
+		return nil, fmt.Errorf("get auction %.80q: %w", request.GetName(), explainMissingProcedure(err))
 	}
 	return found, nil
-}
-
-func explainMissingAuctions(err error) error {
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return fmt.Errorf("the gateways are of a version without auctions: %w", err)
-	}
-	return err
 }
 
 func (c *Client) verifyAuction(ctx context.Context, gateway *endpoint, name string, answer *tuvalov1.GetAuctionResponse, known *Auction) (*Auction, error) {
@@ -186,7 +179,7 @@ func (c *Client) fetchAuctionPage(ctx context.Context, request *tuvalov1.ListAuc
 		return page, markInvalid(reader.Err)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("list auctions: %w", explainMissingAuctions(err))
+		return nil, fmt.Errorf("list auctions: %w", explainMissingProcedure(err))
 	}
 	return page, nil
 }

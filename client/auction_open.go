@@ -38,9 +38,23 @@ func (a *OpenedAuction) GetAnchorStatus() proof.AnchorStatus {
 	return status
 }
 
+// ListIncompleteClosingRounds returns the closing rounds that may lack acknowledged bids after a recovery of the gateways.
+// An anchored one is opened without Options.AcceptIncomplete, although the loss may have preceded its anchor.
+func (a *OpenedAuction) ListIncompleteClosingRounds() (rounds []network.Round) {
+	for _, set := range a.Sets {
+		if set.Root.MayBeIncomplete {
+			rounds = append(rounds, set.Root.Round)
+		}
+	}
+	return rounds
+}
+
 // OpenAuction follows every change of the auction with name until it opens, and returns its bids.
 // It fails with ErrAuctionCancelled once the auction is cancelled. Call it before the opening for the lowest latency.
 func (e *Exchange) OpenAuction(ctx context.Context, name string) (*OpenedAuction, error) {
+	if err := e.holder.CheckScope(ScopeReadBids); err != nil {
+		return nil, err
+	}
 	current, err := e.client.GetAuction(ctx, name)
 	if err == nil {
 		current, err = current.WaitLock(ctx)

@@ -24,8 +24,14 @@ const failedOpenerSuspension = time.Minute
 func (e *Exchange) AuditRound(ctx context.Context, chain *network.Chain, input io.Reader, visit func(proof.AuditedBid) error) (*proof.Audit, error) {
 	ctx, cancel := e.client.bindContext(ctx)
 	defer cancel()
-	auditor := &auditor{exchange: e, batchCounts: make([]atomic.Int64, len(e.openers))}
-	return proof.AuditMarketRoundWith(ctx, chain, input, auditor.openBatch, visit)
+	return proof.AuditMarketRoundWith(ctx, chain, input, newAuditor(e).openBatch, visit)
+}
+
+// AuditAuction is AuditRound for the export of an auction.
+func (e *Exchange) AuditAuction(ctx context.Context, chain *network.Chain, input io.Reader, visit func(proof.AuditedBid) error) (*proof.AuctionAudit, error) {
+	ctx, cancel := e.client.bindContext(ctx)
+	defer cancel()
+	return proof.AuditAuctionWith(ctx, chain, input, newAuditor(e).openBatch, visit)
 }
 
 // auditor divides the batches of one audit between the openers. Each batch has its own check, so an audit holds few in memory.
@@ -33,6 +39,10 @@ type auditor struct {
 	exchange *Exchange
 	// batchCounts has each opener's number of unfinished batches.
 	batchCounts []atomic.Int64
+}
+
+func newAuditor(e *Exchange) *auditor {
+	return &auditor{exchange: e, batchCounts: make([]atomic.Int64, len(e.openers))}
 }
 
 // chooseOpener returns the index of the available opener with the fewest batches.
@@ -104,6 +114,8 @@ func (a *auditor) deriveKeys(ctx context.Context, opener *endpoint, batch proof.
 	for _, correction := range corrections {
 		keys[correction.Position] = correction.Key
 	}
-	a.exchange.handleWrongValues(record, batch.Target.Round, len(corrections))
+	if len(corrections) > 0 {
+		a.exchange.handleWrongValues(record, batch.Target.Round, len(corrections))
+	}
 	return keys, err
 }

@@ -30,7 +30,8 @@ func TestOpenersCannotChangeAnAudit(t *testing.T) {
 		m.startLyingOpener(t): {ValueCount: sharedBidCount, WrongValueCount: sharedBidCount},
 		{URL: honest.URL, Identity: m.Genesis.Exchange}: {},
 	} {
-		m.exchange, _ = m.connectExchange(t, opener)
+		var warnings logLines
+		m.exchange, warnings = m.connectExchange(t, opener)
 		var actual []client.OpenedBid
 		check(m.exchange.AuditRound(devnettest.NewContext(t), m.Chain, bytes.NewReader(export), func(audited proof.AuditedBid) error {
 			actual = append(actual, client.OpenedBid{
@@ -40,5 +41,6 @@ func TestOpenersCannotChangeAnAudit(t *testing.T) {
 		}))
 		require.Equal(t, m.getMockBids(), actual)
 		require.Equal(t, expected, m.sumStatistics())
+		require.Equal(t, opener != honest, len(warnings) > 0)
 	}
 }

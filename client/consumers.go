@@ -119,8 +119,5 @@ func callConsumers[Request, Response any, Message interface {
 		}
 		return Message(response.Msg).GetList(), nil
 	})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		err = fmt.Errorf("consumers need gateways with data format 5: %w", err)
-	}
-	return list, err
+	return list, explainMissingProcedure(err)
 }

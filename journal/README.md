@@ -264,6 +264,9 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A round stayed unanchored after two of its signers were wiped](bugs/anchor-search-without-copies.md)
 - [Any local user could run `admin recover` and `admin declare-lost`](bugs/any-local-user-can-discard-data.md)
 - [A removed keyper's attestations could be lost at its retirement](bugs/attestations-of-removed-keypers.md)
+- [An auction that had lost bids opened without a warning](bugs/anchored-auction-hid-its-mark.md)
+- [An auction's command was refused although it took effect](bugs/auction-command-refused-but-recorded.md)
+- [Auction commands waited in vain, or blamed a proxy](bugs/misleading-auction-messages.md)
 - [The auction example kept a wrong `-from`](bugs/auction-example-kept-a-wrong-first-round.md)
 - [The bench kept too little evidence to explain a stall](bugs/bench-kept-no-evidence-of-a-stall.md)
 - [`bid check` stopped at the first expired round](bugs/bid-check-stopped-at-an-expired-round.md)

@@ -102,8 +102,13 @@ func (a *AuctionAudit) CheckReceipt(receipt *Receipt) (included bool, err error)
 // AuditAuction is AuditMarketRound for the output of ExportAuction. It also verifies the terms, each change and the
 // opening time, and that the export has exactly the closing rounds of the auction's lock. It visits their bids in that order.
 func AuditAuction(ctx context.Context, chain *network.Chain, input io.Reader, visit func(AuditedBid) error) (*AuctionAudit, error) {
+	return AuditAuctionWith(ctx, chain, input, openLocally, visit)
+}
+
+// AuditAuctionWith is AuditAuction, but leaves the decryption to openBatch. See client.Exchange.AuditAuction.
+func AuditAuctionWith(ctx context.Context, chain *network.Chain, input io.Reader, openBatch BatchOpener, visit func(AuditedBid) error) (*AuctionAudit, error) {
 	return readAuctionExport(chain, input, func(set *Audit, emptyBatch *AuditBatch, lines io.Reader) error {
-		return set.openBids(ctx, lines, emptyBatch, openLocally, visit)
+		return set.openBids(ctx, lines, emptyBatch, openBatch, visit)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,4 +94,44 @@ func TestTenderSurvivesANewCommitteeLostDisksAndAnOutageAcrossItsOpening(t *test
 	d.requireFailure("cancelled", "auction open dropped --key exchange.key %s", networkFlags)
 	require.NoError(t, os.WriteFile(d.join("dropped.json"), d.runCommand("auction get dropped --json %s", networkFlags), 0o600))
 	require.Contains(t, string(d.runCommand("verify dropped.json --network network.json")), "cancelled")
+}
+
+// The close follows the recovery, so the anchor matches a set that has lost an acknowledged bid.
+func TestAnchoredAuctionShowsThatARecoveryMayHaveLostBids(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	gateways := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 3})[network.RoleGateway]
+	survivor, wiped := gateways[0], gateways[1:]
+	d.runCommand("cutoff set 2s --key exchange.key %s", networkFlags)
+	d.changeAuction("create tender --close +60")
+	survivor.Stop()
+	_, err := d.tryCommand("lost", "bid submit --auction tender --key trader.key "+networkFlags)
+	require.NoError(t, err)
+	d.wipeNodes(wiped...)
+	d.startNodes(gateways...)
+	d.waitForStatus(`needs_recovery`)
+	d.recoverGroup(survivor, "")
+
+	// A slow machine recovers after the close. The set is then unanchored, and needs the flag.
+	output, err := d.newCommand("auction open tender --accept-incomplete --key exchange.key " + networkFlags).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Regexp(t, `auction tender MAY LACK acknowledged bids(?s:.*)auction tender has 0 bids`, string(output))
+	d.runCommand("auction export tender --accept-incomplete --output tender.export --key exchange.key %s", networkFlags)
+	require.Contains(t, string(d.runCommand("auction audit tender.export --json --network network.json")), `"may_be_incomplete":true`)
+	require.Contains(t, string(d.runCommand("auction audit tender.export --network network.json")), "MAY LACK acknowledged bids")
+}
+
+func TestFirstAuctionNamesWhyItHasNoKey(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	keypers := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 2, network.RoleGateway: 1})[network.RoleKeyper]
+	// The registry reads the empty log from the keypers once. After that, only the DKG needs them.
+	d.runCommand("auction list %s", networkFlags)
+	keypers[0].Kill()
+	// The timeout is below that of one attempt of the SDK. A slow machine can need more than one run.
+	wait.Until(t, wait.NewCheck("the cause", func() bool {
+		_, err := d.tryCommand("", "auction create tender --close +1000 --key exchange.key --network network.json --timeout 8s")
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "have not made a long-term key")
+	}))
 }

@@ -35,6 +35,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The node does not answer scrapes."}
+      - alert: TuvaloAuctionLocksStalled
+        expr: tuvalo_auction_overdue_locks > 0 unless on (instance) tuvalo_node_retired == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Auctions are past their change deadline but not locked, so they cannot open."}
       - alert: TuvaloAuctionReleasesStalled
         expr: tuvalo_auction_release_lag_locks > 0 unless on (instance) tuvalo_node_retired == 1
         for: 1m

@@ -400,8 +400,16 @@ tests:
       - {series: 'tuvalo_auction_release_lag_locks{instance="healthy"}', values: '0x60 100 0x29'}
       - {series: 'tuvalo_auction_release_lag_locks{instance="failing"}', values: '1x90'}
       - {series: 'tuvalo_auction_release_lag_locks{instance="retired"}', values: '1x90'}
+      - {series: 'tuvalo_auction_overdue_locks{instance="healthy"}', values: '0x60 100 0x29'}
+      - {series: 'tuvalo_auction_overdue_locks{instance="failing"}', values: '1x90'}
+      - {series: 'tuvalo_auction_overdue_locks{instance="retired"}', values: '1x90'}
       - {series: 'tuvalo_node_retired{instance="retired"}', values: '1x90'}
     alert_rule_test:
+      - eval_time: 61m
+        alertname: TuvaloAuctionLocksStalled
+        exp_alerts:
+          - exp_labels: {instance: failing, severity: critical}
+            exp_annotations: {summary: "Auctions are past their change deadline but not locked, so they cannot open."}
       - eval_time: 61m
         alertname: TuvaloAuctionReleasesStalled
         exp_alerts:

@@ -202,7 +202,8 @@ func newAuctionGetCommand() *cobra.Command {
 
 func warnOfIncompleteAuction(command *cobra.Command, name string, closingRounds []network.Round) {
 	if len(closingRounds) > 0 {
-		printNote(command, "auction %s MAY LACK acknowledged bids of the closing rounds %d after a recovery of the gateways; submit them again", name, closingRounds)
+		printNote(command, "auction %s MAY LACK acknowledged bids of the closing rounds %d after a recovery of the gateways; "+
+			"while it takes bids, submit them again", name, closingRounds)
 	}
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,12 +33,15 @@ func attachAuctionOpening(command *cobra.Command, flags sessionFlags, use func(*
 	command.Args, flags.key, flags.readsBids = cobra.ExactArgs(1), exchangeKey, true
 	return attachSession(command, flags, func(s *session, arguments []string) error {
 		exchange, err := s.client.NewExchangeWithCredential(s.credential)
-		if err != nil {
+		if err := cmp.Or(err, s.credential.CheckScope(client.ScopeReadBids)); err != nil {
 			return err
 		}
 		current, err := s.fetchAuction(arguments[0])
 		if err == nil {
 			current, err = s.waitForLock(s.ctx, current)
+		}
+		if err == nil {
+			current, err = current.WaitLock(s.ctx) // It fails at once for a cancelled auction.
 		}
 		if err != nil {
 			return err
@@ -48,11 +52,7 @@ func attachAuctionOpening(command *cobra.Command, flags sessionFlags, use func(*
 		if err != nil {
 			return err
 		}
-		for _, set := range opened.Sets {
-			if set.Anchor == nil {
-				warnIfIncomplete(command, set.Root)
-			}
-		}
+		warnOfIncompleteAuction(command, current.Name, opened.ListIncompleteClosingRounds())
 		return use(s, opened)
 	})
 }
@@ -123,6 +123,7 @@ func newAuctionAuditCommand() *cobra.Command {
 			"round and the opening time. The printed bids are the auction's only if the exit status is 0.",
 	}
 	loadChain, anchors := addVerifierFlags(command), addRequireAnchorFlag(command)
+	auditAuction := addAuditOpenerFlags(command, proof.AuditAuction, (*client.Exchange).AuditAuction)
 	receiptPaths := command.Flags().StringArray("receipt", nil, "also fail if the auction lacks a bid that has a receipt in `FILE` (repeatable)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		chain, err := loadChain()
@@ -130,7 +131,7 @@ func newAuctionAuditCommand() *cobra.Command {
 			return err
 		}
 		buffer := bufferOutput(command)
-		audit, err := auditFile(command, proof.AuditAuction, buffer, chain, arguments[0])
+		audit, err := auditFile(command, auditAuction, buffer, chain, arguments[0])
 		for _, path := range *receiptPaths {
 			if err == nil {
 				err = checkAuctionReceipts(command, audit, path)
@@ -175,16 +176,18 @@ func printAuctionAudit(command *cobra.Command, genesis *network.Genesis, audit *
 		AuctionSummary: opened.AuctionSummary, Changes: opened.Changes, AnchorStatus: audit.GetAnchorStatus(),
 		TriggerTime: genesis.GetTriggerTime(opened.OpeningRound), OpenedAt: opened.OpenedAt,
 	}
+	var incompleteRounds []network.Round
 	for _, set := range audit.Sets {
 		anchors.addRound(set.Round, set.Opening.AnchorStatus)
-		if output.BidCount += set.BidCount; set.SignedRoot.MayBeIncomplete && !set.Opening.Anchored {
-			output.MayBeIncomplete = true
-			warnIfIncomplete(command, set.SignedRoot)
+		if output.BidCount += set.BidCount; set.SignedRoot.MayBeIncomplete {
+			incompleteRounds, output.MayBeIncomplete = append(incompleteRounds, set.Round), true
 		}
 	}
+	warnOfIncompleteAuction(command, opened.Name, incompleteRounds)
 	if err := anchors.checkRounds(); err != nil {
 		return err
 	}
 	return printResult(command, output, "valid: auction %s opened by %s at version %d with %d bids, %s",
-		opened.Name, formatTime(opened.OpenedAt), opened.Version, output.BidCount, describeAnchor(output.AnchorStatus))
+		opened.Name, formatTime(opened.OpenedAt), opened.Version, output.BidCount,
+		describeDetails(proof.Finding{AnchorStatus: output.AnchorStatus, MayBeIncomplete: output.MayBeIncomplete}))
 }

@@ -226,7 +226,7 @@ func newBidLookupCommand() *cobra.Command {
 			return unknownOutcomeError{err}
 		case lookup.Receipt != nil:
 			return printReceipt(s, newReceiptOutput(s.genesis, lookup.Receipt, nil, false))
-		case lookup.ExpiredRound > 0 && lookup.ExpiredRound == lookup.ClosedRound:
+		case lookup.ExpiredRound > 0 && lookup.ExpiredRound >= lookup.ClosedRound:
 			return fmt.Errorf("%s; rounds up to %d are past their retention or may be incomplete", subject, lookup.ExpiredRound)
 		case lookup.ExpiredRound > 0:
 			return fmt.Errorf("%s; this is final if its round is %d to %d, "+

@@ -106,7 +106,7 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 		c.skippedCount++
 		return nil
 	}
-	if subject.Round > c.announcedRound {
+	if _, isAuction := findAuctionWait(subject); !isAuction && subject.Round > c.announcedRound {
 		c.announcedRound = subject.Round
 		c.announceWait(subject.Round)
 	}
@@ -231,10 +231,11 @@ func printCheck(command *cobra.Command, evidence proof.BidEvidence, finding proo
 func newBidInclusionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "inclusion ROUND BID_HASH", Short: "Verify whether a closed round holds a bid, without a receipt", Args: cobra.ExactArgs(2),
-		Long: "\"bid seal --json\" prints the round and the hash. Both verdicts are signed by a gateway, and both have exit status 0.",
+		Long: "\"bid seal --json\" prints the round and the hash. Both verdicts are signed by a gateway, and both have exit status 0.\n" +
+			"With --auction, ROUND is the closing round that the bid names.",
 	}
 	anchors := addRequireAnchorFlag(command)
-	return attachSession(command, sessionFlags{readsBids: true, savesEvidence: true}, func(s *session, arguments []string) (err error) {
+	return attachSession(command, sessionFlags{readsBids: true, savesEvidence: true, takesAuction: true}, func(s *session, arguments []string) (err error) {
 		var subject proof.Finding
 		if err := network.DecodeHex("bid hash", subject.BidHash[:], []byte(arguments[1])); err != nil {
 			return err
@@ -242,10 +243,18 @@ func newBidInclusionCommand() *cobra.Command {
 		if subject.Round, err = s.resolveRound(arguments[0]); err != nil {
 			return err
 		}
-		s.announceWait(subject.Round)
+		if s.auction == nil {
+			s.announceWait(subject.Round)
+		} else if _, err := s.auction.GetTarget(s.client.GetChain().ID, subject.Round); err != nil {
+			return err
+		} else {
+			subject.Auction = s.auction.Auction
+		}
 		evidence, finding, err := s.fetchBidEvidence(s.ctx, subject)
 		if err != nil {
 			return err
+		} else if evidence.Inclusion == nil {
+			return fmt.Errorf("%w: %q counts no bid", client.ErrAuctionCancelled, evidence.Auction.Name)
 		}
 		anchors.addRound(finding.Round, finding.AnchorStatus)
 		return errors.Join(printCheck(command, evidence, finding), anchors.checkRounds())

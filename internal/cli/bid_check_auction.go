@@ -61,6 +61,9 @@ func (s *session) followAuction(ctx context.Context, wait auctionWait) (*client.
 		return nil, err
 	}
 	if !wait.needsProof {
+		if current.IsPending() {
+			s.announceWait(wait.closingRound)
+		}
 		untilClose, cancel := context.WithDeadline(ctx, s.genesis.GetTriggerTime(wait.closingRound))
 		defer cancel()
 		for next := current; next != nil && current.IsPending(); {

@@ -57,7 +57,7 @@ func newRoundAuditCommand() *cobra.Command {
 	loadChain := addVerifierFlags(command)
 	receiptPaths := command.Flags().StringArray("receipt", nil,
 		"also fail if the round lacks a bid that has a receipt in `FILE` (repeatable)")
-	anchors, auditRound := addRequireAnchorFlag(command), addAuditOpenerFlags(command)
+	anchors, auditRound := addRequireAnchorFlag(command), addAuditOpenerFlags(command, proof.AuditMarketRound, (*client.Exchange).AuditRound)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		chain, err := loadChain()
 		if err != nil {
@@ -86,13 +86,16 @@ func newRoundAuditCommand() *cobra.Command {
 type auditFunc[Audit any] = func(context.Context, *network.Chain, io.Reader, func(proof.AuditedBid) error) (*Audit, error)
 
 // addAuditOpenerFlags adds --openers and --key. Without them, the result uses no network.
-func addAuditOpenerFlags(command *cobra.Command) auditFunc[proof.Audit] {
+func addAuditOpenerFlags[Audit any](
+	command *cobra.Command, auditLocally auditFunc[Audit],
+	auditAtOpeners func(*client.Exchange, context.Context, *network.Chain, io.Reader, func(proof.AuditedBid) error) (*Audit, error),
+) auditFunc[Audit] {
 	openersPath := command.Flags().String("openers", "", "leave the pairings to the openers that this JSON `FILE` lists, and verify their results")
 	keyPath := command.Flags().String("key", "", "for --openers, "+exchangeKey)
 	command.MarkFlagsRequiredTogether("openers", "key")
-	return func(ctx context.Context, chain *network.Chain, input io.Reader, visit func(proof.AuditedBid) error) (*proof.Audit, error) {
+	return func(ctx context.Context, chain *network.Chain, input io.Reader, visit func(proof.AuditedBid) error) (*Audit, error) {
 		if !command.Flags().Changed("openers") {
-			return proof.AuditMarketRound(ctx, chain, input, visit)
+			return auditLocally(ctx, chain, input, visit)
 		}
 		openers, openersError := client.LoadOpeners(*openersPath)
 		credential, credentialError := client.LoadCredential(*keyPath)
@@ -109,7 +112,7 @@ func addAuditOpenerFlags(command *cobra.Command) auditFunc[proof.Audit] {
 		if err != nil {
 			return nil, err
 		}
-		return exchange.AuditRound(ctx, chain, input, visit)
+		return auditAtOpeners(exchange, ctx, chain, input, visit)
 	}
 }
 

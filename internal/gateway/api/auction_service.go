@@ -113,11 +113,14 @@ func (s *auctionService) GetAuctionKey(ctx context.Context, _ *connect.Request[t
 	if err := s.rounds.waitForAuctionLog(ctx); err != nil {
 		return nil, err
 	}
-	sharing, err := s.log.WaitKey(ctx)
-	if err != nil {
-		return nil, convertError(err)
-	}
-	return connect.NewResponse(&tuvalov1.GetAuctionKeyResponse{PublicKey: sharing.Record.PublicKey[:]}), nil
+	// The timeout lets the caller learn why there is no key. It asks again during a longer DKG.
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.GetAuctionKeyResponse, error) {
+		sharing, err := s.log.WaitKey(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &tuvalov1.GetAuctionKeyResponse{PublicKey: sharing.Record.PublicKey[:]}, nil
+	})
 }
 
 func (s *auctionService) encodeSummary(current *auction.Auction) *tuvalov1.AuctionSummary {

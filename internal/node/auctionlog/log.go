@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -52,6 +53,16 @@ func New(host node.Host, data *datadir.Directory, follower Follower) (*Log, erro
 	promauto.With(host.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_auction_log_index", Help: "Index of this node's last final record of the auction log.",
 	}, func() float64 { return float64(local.GetIndex()) })
+	// It follows the local clock, because an outage of the registry stops both the locks and the triggers.
+	promauto.With(host.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_auction_overdue_locks", Help: "Auctions that are past their change deadline, and for which this node has no lock.",
+	}, func() (count float64) {
+		genesis := follower.GetChain().Genesis
+		local.View(func(state *auction.State) {
+			count = float64(state.CountDueAuctions(genesis, genesis.GetDueRound(time.Now())))
+		})
+		return count
+	})
 	return &Log{Copy: local, host: host, follower: follower, fetcher: startFetcher(host, local, follower), commandSlots: semaphore.NewWeighted(maxActiveCommands)}, nil
 }
 

@@ -68,7 +68,7 @@ func (l *Log) Submit(ctx context.Context, command auction.SignedCommand) ([]*auc
 	return l.ReadHistory(command.MarketID, command.Name)
 }
 
-// FindCommand returns the index of the record that holds command, or 0.
+// FindCommand returns the index of the record that holds command, or 0. It ignores LastRound, which each repetition signs anew.
 func (c *Copy) FindCommand(command *auction.Command) uint64 {
 	var found *auction.Auction
 	c.View(func(state *auction.State) { found = state.FindAuction(command.MarketID, command.Name) })
@@ -77,8 +77,11 @@ func (c *Copy) FindCommand(command *auction.Command) uint64 {
 	}
 	record := c.ReadRecord(found.RecordIndexes[command.Version-1])
 	for _, operation := range record.Operations {
-		if change, isChange := operation.(*auction.Change); isChange && change.Command == *command {
-			return record.Index
+		if change, isChange := operation.(*auction.Change); isChange {
+			recorded := change.Command
+			if recorded.LastRound = command.LastRound; recorded == *command {
+				return record.Index
+			}
 		}
 	}
 	return 0

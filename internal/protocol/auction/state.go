@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -73,6 +74,11 @@ func (s *State) FindIdentity(identity network.Hash) *Auction {
 // ListAuctions yields the auctions of all markets whose numbers are above after, in that order.
 func (s *State) ListAuctions(after Number) iter.Seq[*Auction] {
 	return slices.Values(s.auctions[min(after, Number(len(s.auctions))):])
+}
+
+// CountDueAuctions returns the number of pending auctions whose change deadline is at most round.
+func (s *State) CountDueAuctions(genesis *network.Genesis, round network.Round) int {
+	return sort.Search(len(s.pending), func(i int) bool { return GetChangeDeadline(genesis, s.pending[i].GetOpeningRound()) > round })
 }
 
 // FindSharing returns the sharing that has epoch, such as that of a lock, or nil.

@@ -20,6 +20,8 @@ import (
 // request is a command whose caller waits.
 type request struct {
 	command auction.SignedCommand
+	// revocation is the refusal of a revoked signer. Only a draft may deliver it, because an unfinished record may hold an earlier copy of the command.
+	revocation error
 	// verdict receives the refusal, or nil if the command is recorded or this node does not lead.
 	verdict chan error
 }
@@ -70,13 +72,12 @@ func (q *commandQueue) serveCommand(ctx context.Context, _ network.Identity, pay
 }
 
 func (q *commandQueue) addRequest(command auction.SignedCommand) (*request, error) {
-	added := &request{command, make(chan error, 1)}
+	added := &request{command: command, verdict: make(chan error, 1)}
 	if grant, err := credential.ParseGrant(command.SignedGrant); err == nil {
 		if isRevoked, err := q.IsRevoked(command.MarketID, grant.ID); err != nil {
 			return nil, err
 		} else if isRevoked {
-			added.verdict <- fmt.Errorf("%w: credential %.80q is revoked", auction.ErrUnauthorized, grant.Name)
-			return added, nil
+			added.revocation = fmt.Errorf("%w: credential %.80q is revoked", auction.ErrUnauthorized, grant.Name)
 		}
 	}
 	q.mutex.Lock()

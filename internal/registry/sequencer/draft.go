@@ -47,7 +47,9 @@ func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 		}
 		s.sharings.addFirstValid(state, next, version, sharings)
 		for _, waiting := range requests {
-			if err := next.AddCommand(waiting.command); !errors.Is(err, auction.ErrRecordFull) {
+			if waiting.revocation != nil {
+				result.verdicts[waiting] = waiting.revocation
+			} else if err := next.AddCommand(waiting.command); !errors.Is(err, auction.ErrRecordFull) {
 				result.verdicts[waiting] = err
 			}
 		}

@@ -160,6 +160,10 @@ func TestConcurrentCommandsAreRecordedOnceOrRefusedWithTheirCause(t *testing.T) 
 	create := f.requireRecorded(f.newCreate("tender", 2*time.Hour))
 	f.requireRecorded(newChange(create, auction.ActionCancel))
 	f.requireRecorded(create)
+	// A later call signs a later LastRound.
+	repeated := newChange(create, auction.ActionCancel)
+	repeated.LastRound++
+	f.requireRecorded(repeated)
 	_, err := f.submit(f.ctx, newChange(create, auction.ActionHalt))
 	require.ErrorIs(t, err, auction.ErrTooLate)
 	_, err = f.submit(f.ctx, f.newCreate("tender", 3*time.Hour))
@@ -170,6 +174,7 @@ func TestConcurrentCommandsAreRecordedOnceOrRefusedWithTheirCause(t *testing.T) 
 
 func TestCancellationAfterTheDeadlineIsRefusedDespiteAnOutage(t *testing.T) {
 	f := startFixture(t)
+	f.requireRecorded(f.newCreate("distant", time.Hour))
 	var create auction.Command
 	// On a slow machine the deadline can pass before the creation.
 	for attempt, isCreated := 1, false; !isCreated; attempt++ {
@@ -183,11 +188,17 @@ func TestCancellationAfterTheDeadlineIsRefusedDespiteAnOutage(t *testing.T) {
 	f.WaitUntil("the deadline", func() bool {
 		return f.Genesis.GetDueRound(time.Now()) >= auction.GetChangeDeadline(f.Genesis, create.OpeningRound)
 	})
+	countOverdueLocks := func() float64 {
+		return devnettest.RequireRuntimeMetric(t, f.GetNodes(network.RoleGateway)[0].Server.Runtime, "tuvalo_auction_overdue_locks")
+	}
+	// On a slow machine the lock can precede the outage.
+	require.True(t, countOverdueLocks() == 1 || f.getStatus(f.logs[0], "tender") == auction.StatusLocked)
 	f.registries[1].Start()
 	f.registries[2].Start()
 	_, err := f.submit(f.ctx, newChange(create, auction.ActionCancel))
 	require.ErrorIs(t, err, auction.ErrTooLate)
 	f.WaitUntil("the lock", func() bool { return f.getStatus(f.logs[1], "tender") == auction.StatusLocked })
+	f.WaitUntil("no overdue lock", func() bool { return countOverdueLocks() == 0 })
 }
 
 // Only the proposal at the keypers remembers the cancellation: the registry has signed it, and no keyper has saved its vote.
@@ -325,4 +336,41 @@ func TestWaitingCommandsLeaveTheGatewayItsOtherCallsToTheRegistry(t *testing.T) 
 		_, err := f.GetNodes(network.RoleGateway)[0].Server.Runtime.Mesh.Call(f.ctx, registry.Identity, transport.KindAuctionFetch, nil)
 		require.NotContains(t, fmt.Sprint(err), "overloaded")
 	}
+}
+
+// A refusal promises that the command is never recorded, but the keypers hold this one as the proposal.
+func TestRevocationDoesNotRefuseACommandThatIsStillRecorded(t *testing.T) {
+	f := startFixture(t)
+	networkID := f.Genesis.ComputeID()
+	desk, err := credential.Issue(f.ExchangeKey, networkID, networkID, "desk", time.Hour, credential.ScopeManageAuctions)
+	require.NoError(t, err)
+	submitAsDesk := func(ctx context.Context, command auction.Command) error {
+		signed, err := command.Sign(networkID, desk)
+		if err == nil {
+			_, err = f.logs[0].Submit(ctx, signed)
+		}
+		return err
+	}
+	halt := newChange(f.requireRecorded(f.newCreate("tender", time.Hour)), auction.ActionHalt)
+	devnettest.StopNodes(f.keypers[:2]...)
+	firstContext, cancelFirst := context.WithCancel(f.ctx)
+	var first sync.WaitGroup
+	first.Go(func() { assert.ErrorIs(t, submitAsDesk(firstContext, halt), context.Canceled) })
+	f.waitForLeaderWarning()
+	cancelFirst()
+	first.Wait()
+
+	id, mesh := network.GetIdentity(desk.Key), f.GetNodes(network.RoleGateway)[0].Server.Runtime.Mesh
+	revoke := transport.NewCall[peerpb.GenerationResponse](mesh, transport.KindRevocations,
+		&peerpb.Revocations{Revocations: []*peerpb.Revocation{{Subject: id[:], IsCredential: true}}})
+	for _, registry := range f.Genesis.Roster.Registries {
+		f.WaitUntil("the revocation", func() bool { _, err := revoke(f.ctx, registry.Identity); return err == nil })
+	}
+	shortContext, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	require.ErrorIs(t, submitAsDesk(shortContext, halt), context.DeadlineExceeded)
+
+	f.keypers[0].Start()
+	require.NoError(t, submitAsDesk(f.ctx, halt))
+	require.ErrorIs(t, submitAsDesk(f.ctx, newChange(halt, auction.ActionCancel)), auction.ErrUnauthorized)
 }

@@ -294,6 +294,15 @@ func (c Credential) ReadGrant() (Grant, error) {
 	return grant, err
 }
 
+// CheckScope spares a caller a long wait for a call that the gateways will refuse.
+func (c Credential) CheckScope(scope Scope) error {
+	grant, err := c.ReadGrant()
+	if err == nil && !grant.Allows(scope) {
+		return fmt.Errorf("credential %q has the scopes %q, expected %q", grant.Name, grant.Scopes, scope)
+	}
+	return err
+}
+
 // AttachGrant returns the bearer token for a token that the credential's key has signed.
 func (c Credential) AttachGrant(token string) string {
 	if c.SignedGrant == "" {
