@@ -52,6 +52,9 @@ Each promise's checks were run against a deliberate bug, on seeds that have auct
 | The leader makes no locks | `missing_auction_opening` | 2 of 2 |
 | An export lacks its last closing round | `invalid_auction_evidence` | 6 of 6 |
 
+Two failures in the first 150 seeds were the checks' own. The workload recorded a bid's unknown outcome as a refusal. And the deadline for a key was measured at its proof,
+which a named market gets from the default market's gateways, without their outages. The opening and the proof now each have a deadline.
+
 ## Measurements
 
 4 keypers and 3 registry nodes in one process, on disks in memory: the first long-term key arrives 0.13 s after its request. A command takes 6 ms on an idle log, and 250 ms directly after another record.

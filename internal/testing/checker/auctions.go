@@ -71,14 +71,15 @@ type AuctionKey struct {
 
 // AuctionOpening is what the exchange has read.
 type AuctionOpening struct {
-	Bids []OpenedBid
+	ReceivedAt Instant
+	Bids       []OpenedBid
 	// MarkedRounds lists the closing rounds that a recovery has marked.
 	MarkedRounds []network.Round
 }
 
-// CheckAuctions returns every violation in the auctions of one market. It reads only the parameters, the outages and the recoveries of history.
-func CheckAuctions(history *History, auctions []*Auction) []Violation {
-	c := &checker{History: history}
+// CheckAuctions returns every violation in the auctions of one market. It reads only the parameters, the outages and the recoveries of the histories.
+func CheckAuctions(history, defaultMarket *History, auctions []*Auction) []Violation {
+	c := &checker{History: history, defaultMarket: defaultMarket}
 	for _, auction := range auctions {
 		c.checkAuctionKeys(auction)
 		c.checkAuctionChanges(auction)
@@ -191,12 +192,18 @@ func (c *checker) checkAuctionEnd(auction *Auction) {
 	case lock.OpeningRound < auction.EarliestRound || lock.OpeningRound > auction.LatestRound:
 		c.report("auction_outside_terms", "auction %s opens at round %d, expected %d to %d", auction.Name, lock.OpeningRound, auction.EarliestRound, auction.LatestRound)
 	default:
-		// A client sees the key in its proof, which the gateways must commit first.
 		const duration = ReleaseDeadline + OpeningDeadline
-		start := skipOutages(c.listOpeningOutages(), max(lock.AnsweredAt, c.GetTriggerTime(lock.OpeningRound)), duration)
+		due := max(lock.AnsweredAt, c.GetTriggerTime(lock.OpeningRound))
+		measureExcess := func(receivedAt Instant, markets ...*History) time.Duration {
+			return receivedAt.Sub(skipOutages(listOpeningOutages(markets...), due, duration).Add(duration)).Round(time.Millisecond)
+		}
+		if excess := measureExcess(auction.Opening.ReceivedAt, c.History); excess > 0 {
+			c.report("late_auction_opening", "the bids of auction %s, due at round %d, are %s late", auction.Name, lock.OpeningRound, excess)
+		}
+		// The default market's gateways archive the attestations for all markets.
 		first := slices.MinFunc(auction.Keys, func(a, b AuctionKey) int { return cmp.Compare(a.ReceivedAt, b.ReceivedAt) })
-		if excess := first.ReceivedAt.Sub(start.Add(duration)); excess > 0 {
-			c.report("late_auction_key", "the proof of the key of auction %s, due at round %d, is %s late", auction.Name, lock.OpeningRound, excess.Round(time.Millisecond))
+		if excess := measureExcess(first.ReceivedAt, c.History, c.defaultMarket); excess > 0 {
+			c.report("late_auction_proof", "the proof of the key of auction %s, due at round %d, is %s late", auction.Name, lock.OpeningRound, excess)
 		}
 	}
 }

@@ -70,7 +70,8 @@ func TestEachAuctionCheckFindsItsMutation(t *testing.T) {
 		{"missing_auction_opening", func(_ *History, opened, _ *Auction) { opened.Opening = nil }},
 		{"missing_auction_opening", func(_ *History, opened, _ *Auction) { opened.Views = opened.Views[:2] }},
 		{"auction_outside_terms", func(_ *History, opened, _ *Auction) { opened.Views[2].OpeningRound = opened.LatestRound + 1 }},
-		{"late_auction_key", func(h *History, opened, _ *Auction) { opened.Keys[0].ReceivedAt = h.GetTriggerTime(66) + 1 }},
+		{"late_auction_opening", func(h *History, opened, _ *Auction) { opened.Opening.ReceivedAt = h.GetTriggerTime(67) }},
+		{"late_auction_proof", func(h *History, opened, _ *Auction) { opened.Keys[0].ReceivedAt = h.GetTriggerTime(67) }},
 		{"", func(h *History, opened, _ *Auction) {
 			h.GatewayOutages, opened.Keys[0].ReceivedAt = []Outage{{Start: h.GetTriggerTime(61), End: h.GetTriggerTime(80)}}, h.GetTriggerTime(85)
 		}},
@@ -86,7 +87,7 @@ func TestEachAuctionCheckFindsItsMutation(t *testing.T) {
 		history := createHistory(log.Network)
 		auctions := createAuctions(history, log)
 		test.mutation(history, auctions[0], auctions[1])
-		violations := CheckAuctions(history, auctions)
+		violations := CheckAuctions(history, history, auctions)
 		if test.expected == "" {
 			require.Empty(t, violations)
 		} else {

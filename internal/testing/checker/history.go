@@ -24,8 +24,8 @@
 //
 //	early_auction_key, invalid_auction_key
 //	lost_auction_change, cancelled_auction_opened, refused_change_applied
-//	missing_auction_opening, late_auction_key, late_auction_change, auction_outside_terms, lost_auction_bid, phantom_auction_bid
-//	invalid_auction_proof, invalid_auction_evidence
+//	missing_auction_opening, late_auction_opening, late_auction_change, auction_outside_terms, lost_auction_bid, phantom_auction_bid
+//	invalid_auction_proof, late_auction_proof, invalid_auction_evidence
 //
 // A Recovery excuses only this: a round may lose what was acknowledged before it, and its anchor, if a gateway
 // signs the round as marked; a proof that no survivor held may change; and promise 8 waits for the first leader.

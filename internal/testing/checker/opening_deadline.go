@@ -20,7 +20,7 @@ const (
 // their pairings and bytes add up only within a backlog. Otherwise a network that falls further
 // behind with every round would pass.
 func (c *checker) checkOpeningDeadlines() {
-	outages := c.listOpeningOutages()
+	outages := listOpeningOutages(c.History)
 	var liveDeadline, backlogDeadline, backlogEnd Instant
 	for _, opening := range c.Openings {
 		if !opening.Live {
@@ -43,9 +43,11 @@ func (c *checker) checkOpeningDeadlines() {
 	}
 }
 
-// listOpeningOutages returns when the conditions of promise 8 did not hold, in order of the starts.
-func (c *checker) listOpeningOutages() []Outage {
-	outages := slices.Concat(c.Outages, c.GatewayOutages, c.listRecoveryOutages())
+// listOpeningOutages returns when the conditions of promise 8 did not hold in any of markets, in order of the starts.
+func listOpeningOutages(markets ...*History) (outages []Outage) {
+	for _, market := range markets {
+		outages = slices.Concat(outages, market.Outages, market.GatewayOutages, market.listRecoveryOutages())
+	}
 	slices.SortFunc(outages, func(first, second Outage) int { return cmp.Compare(first.Start, second.Start) })
 	return outages
 }

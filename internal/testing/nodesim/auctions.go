@@ -2,6 +2,7 @@ package nodesim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -69,7 +71,10 @@ func (s *simulation) runAuctions(random *rand.Rand) {
 func (s *simulation) checkAuctions(histories []*checker.History) {
 	for _, history := range histories {
 		s.completeHistory(history)
-		s.violations = append(s.violations, checker.CheckAuctions(history, s.cluster.findMarket(history.Market).auctions)...)
+	}
+	defaultMarket := histories[slices.IndexFunc(histories, func(history *checker.History) bool { return history.Market == "" })]
+	for _, history := range histories {
+		s.violations = append(s.violations, checker.CheckAuctions(history, defaultMarket, s.cluster.findMarket(history.Market).auctions)...)
 	}
 }
 
@@ -235,7 +240,10 @@ func (r *auctionRun) finishAuction(ctx context.Context, created *client.Auction)
 		Node: "the SDK", SentAt: checker.Now(), AnsweredAt: checker.Now(), Version: ended.Version, Status: string(ended.Status), OpeningRound: ended.OpeningRound,
 	})
 	if ended.Status == proof.AuctionLocked {
-		return errors.Join(retryUntilDone(ctx, func() error { return r.recordKey(ctx, ended) }), r.openAuction(ctx))
+		var tasks errgroup.Group
+		tasks.Go(func() error { return retryUntilDone(ctx, func() error { return r.recordKey(ctx, ended) }) })
+		tasks.Go(func() error { return r.openAuction(ctx) })
+		return tasks.Wait()
 	}
 	saved, err := json.Marshal(ended)
 	if err == nil {
@@ -267,9 +275,11 @@ func (r *auctionRun) recordKey(ctx context.Context, locked *client.Auction) erro
 
 func (r *auctionRun) openAuction(ctx context.Context) error {
 	var opened *client.OpenedAuction
+	var openedAt checker.Instant
 	var exported bytes.Buffer
 	if err := retryUntilDone(ctx, func() (err error) {
 		if opened, err = r.exchange.OpenAuction(ctx, r.record.Name); err == nil {
+			openedAt = cmp.Or(openedAt, checker.Now())
 			exported.Reset()
 			err = r.connection.ExportAuction(ctx, &exported, opened)
 		}
@@ -277,7 +287,7 @@ func (r *auctionRun) openAuction(ctx context.Context) error {
 	}); err != nil {
 		return fmt.Errorf("open and export %s: %w", r.record.Name, err)
 	}
-	opening := &checker.AuctionOpening{Bids: convert.Map(opened.ListBids(), func(bid client.OpenedBid) checker.OpenedBid {
+	opening := &checker.AuctionOpening{ReceivedAt: openedAt, Bids: convert.Map(opened.ListBids(), func(bid client.OpenedBid) checker.OpenedBid {
 		return checker.OpenedBid{Trader: bid.Trader, ID: bid.ID, Hash: bid.Hash, PayloadHash: sha256.Sum256(bid.Payload), Invalid: bid.Invalid}
 	})}
 	for _, set := range opened.Sets {
