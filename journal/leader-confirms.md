@@ -70,10 +70,21 @@ A bid waited for the leader's [append interval](replication-pacing.md), and then
 | Append interval, confirmation spacing | Receipt p50 | Its p99 | Keyper CPU | Registry CPU | Gateway CPU |
 |---|---|---|---|---|---|
 | 3, 8 | 19.9, 18.2, 17.9 | 111, 112, 86 | 84, 78, 75 | 253, 246, 233 | 1,261, 1,151, 1,082 |
-| **6, 5** | 15.7, 16.6, 15.4 | 90, 96, 88 | 85, 86, 80 | 254, 261, 239 | 1,081, 1,117, 1,054 |
-| 8, 6 | 16.8, 16.8, 16.5 | 86, 89, 78 | 72, 74, 74 | 228, 228, 226 | 1,042, 971, 1,023 |
+| 6, 5 | 15.7, 16.6, 15.4 | 90, 96, 88 | 85, 86, 80 | 254, 261, 239 | 1,081, 1,117, 1,054 |
+| **8, 6** | 16.8, 16.8, 16.5 | 86, 89, 78 | 72, 74, 74 | 228, 228, 226 | 1,042, 971, 1,023 |
 
-A close also waits for the interval, so the shorter of the two was chosen.
+A close also waits for the interval, so 6 ms was chosen at first. But the keypers then used more CPU than before any of these changes, and the goal of 15 ms was missed all the same.
+
+That setting (ddc9bf63) also alternated with a8101f2, which confirmed nothing. The host withheld much CPU time in the first pair:
+
+| | Receipt p50 | Its p99 | Keyper CPU | Registry CPU |
+|---|---|---|---|---|
+| a8101f2 | 13.6, 11.8, 12.8 | 113, 65, 70 | 34, 33, 37 | 173, 172, 197 |
+| ddc9bf63 | 27.8, 20.8, 16.3 | 187, 122, 83 | 96, 103, 85 | 292, 318, 254 |
+| ddc9bf63 with a period of 100 ms, 24 keypers and 5,000 bids/s | 28.1, 20.1, 16.3 | 188, 46, 36 | 18, 19, 17 | 39, 43, 35 |
+
+So a registry node's CPU is not back at that of a8101f2. By arithmetic, 125 confirmations a second explain about 48 ms of the 227 that remain.
+Untried: calling only the fastest keypers and registry nodes first, and sending no cancellation to the 21 keypers that answer last.
 
 ### Faults
 

@@ -22,7 +22,7 @@ bid over all five, one run of 12 s each. "Mesh" includes the probes, and "schedu
 | | 3 ms, at 002a6ba | 38 | 16 | 10 | 40 | 303 | 22/42 |
 
 In four regions 3 ms moved the acknowledgement p50 from 173 to 176 ms in two short runs. 6 ms would have missed the target of 175 there, so 3 ms was kept.
-It became 6 ms once a receipt also had to wait for [a paced confirmation](leader-confirms.md#one-interval-for-appends-and-confirmations).
+It became 8 ms once a receipt also had to wait for [a paced confirmation](leader-confirms.md#one-interval-for-appends-and-confirmations).
 The CPU targets, 750 and 200 µs, are missed. System calls and futexes alone were a quarter of the profile at 5,000/s, so what remains is the number of
 requests, probes and wake-ups. Fewer of those cost latency.
 

@@ -22,7 +22,7 @@ const (
 	maxConfirmationCount = 16
 	// confirmationSpacing separates a gateway's confirmations. Each costs every keyper a call and every registry node an fsync.
 	// It is below core.AppendInterval by the jitter of commits, so a busy leader confirms each append at once.
-	confirmationSpacing = 5 * time.Millisecond
+	confirmationSpacing = 6 * time.Millisecond
 )
 
 var errObsolete = errors.New("this gateway's data is from before a recovery")
