@@ -54,13 +54,7 @@ No gain exceeds the spread. The slack may save a registry node 1 to 10%, but it 
 The same comparison at peak failed: its sampling interval fell after the load, and the runs with the slack timed out.
 One unchanged run there had 11 violations and a release p99 of 10 s, while the host withheld much CPU time. Their kinds were not recorded. The other eight had none.
 
-## Untried, largest expected gain first
-
-1. Only the leader confirms. At peak each of five gateways calls 64 keypers 25 times a second, and the registry 60 times.
-2. `quorum.Replica` appends to a log. Today each sync creates, syncs and renames a file, and syncs its directory.
-3. The registry's confirmations take the keypers' spacing of 40 ms instead of 10. A receipt waits for both.
-4. An empty round causes 2.7 confirmations at the keypers per gateway. Find which could share one.
-
+The confirmations and the registry's file were [changed later](leader-confirms.md).
 Below a period of 250 ms, DKG work still does not yield to live rounds.
 
 ## Second attempt
