@@ -129,6 +129,7 @@ check-nodes-mutations:
 test-node-simulation:
 	go test ./internal/testing/nodesim/runner -count 1 -tags nodesimtest
 	$(MAKE) simulate-nodes SEEDS=12
+	$(MAKE) simulate-nodes FIRST_SEED=1000000 SEEDS=2
 
 # Runs every fuzz target of FUZZ_PACKAGES for FUZZ_TIME, one after another, and fails if any of them does.
 FUZZ_TIME ?= 30s

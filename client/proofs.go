@@ -88,7 +88,8 @@ func (c *Client) fetchProofs(ctx context.Context, rounds proof.Range, allSigners
 	}
 	count := int(min(min(rounds.Last, entry.Assignment.LastRound)-rounds.First+1, maxProofsPerCall))
 	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(rounds.First), Count: uint32(count), IncludeLaterAttestations: allSigners, IncludeAnchorStatus: true}
-	plan := callPlan{listNodes: c.bulkNodes.listGateways, dueAt: c.genesis.GetTriggerTime(rounds.First), extraDelay: time.Duration(count) * proofHedgeDelay, refusalCount: network.MaxGateways}
+	_, batchEnd := entry.GetBatch(rounds.First, c.genesis.GetBatchSize())
+	plan := callPlan{listNodes: c.bulkNodes.listGateways, dueAt: c.genesis.GetTriggerTime(batchEnd), extraDelay: time.Duration(count) * proofHedgeDelay, refusalCount: network.MaxGateways}
 	proofs, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) ([]VerifiedProof, error) {
 		response, err := gateway.proofs.GetProofs(ctx, connect.NewRequest(request))
 		if err != nil {

@@ -72,6 +72,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [anchors](anchors.md) | Fitting an anchor into 200 ms, and its clock rule | |
 | [lost-anchors](lost-anchors.md) | Keeping an anchor that a client has seen | In part: searches and marks, by [undecided-rounds](undecided-rounds.md) |
 | [opening-time](opening-time.md) | Which time a keyper attests | |
+| [batched-attestations](batched-attestations.md) | One signature for 3.2 s of rounds, and the floor of the permanent bytes | |
 | [evidence-formats](evidence-formats.md) | What a trader or a regulator saves | |
 | [checking-every-field](checking-every-field.md) | Verifying every field of saved evidence | |
 | [undecided-rounds](undecided-rounds.md) | A third state, signed denials, and when a restarted node may give one | |

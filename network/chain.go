@@ -57,7 +57,7 @@ func ComputeApprovalDigest(networkID Hash, roster *Roster) Hash {
 // GetRequiredApprovals returns who must approve next as the successor of r.
 func (r *Roster) GetRequiredApprovals(next *Roster) (keyperCount int, exchange bool) {
 	exchange = !r.hasSameMarkets(next)
-	changesCommittee := r.Threshold != next.Threshold || !slices.Equal(r.Keypers, next.Keypers)
+	changesCommittee := r.Threshold != next.Threshold || !slices.Equal(r.Keypers, next.Keypers) || r.ProofVersion != next.ProofVersion
 	if !exchange || changesCommittee || !slices.Equal(r.Registries, next.Registries) || len(next.ListCreatedMarkets()) > 0 {
 		keyperCount = r.Threshold
 	}

@@ -98,6 +98,8 @@ func (g *Genesis) Validate() error {
 		return errors.New("exchange identity is missing")
 	case g.Roster.Exchange != Identity{}:
 		return errors.New("roster.exchange is not allowed in a genesis")
+	case g.Roster.ProofVersion != 0:
+		return errors.New("the roster of a genesis must have no proof_version; a roster change sets it")
 	case g.Exchange.Validate() != nil:
 		return fmt.Errorf("exchange: %w", g.Exchange.Validate())
 	case g.Roster.Version != 0 || g.Roster.Previous != Hash{}:

@@ -29,6 +29,8 @@ type Attestation struct {
 	// HeldAtMillis is a Unix time in milliseconds.
 	HeldAtMillis uint64    `json:"held_at_ms"`
 	Signature    Signature `json:"signature"`
+	// Batch is empty unless Signature also covers other rounds, as with BatchedProofVersion.
+	Batch BatchWitness `json:"batch,omitzero"`
 }
 
 // GetHeldAt returns HeldAtMillis as a time, clamped to the range of trigger times.
@@ -48,8 +50,8 @@ func Attest(key ed25519.PrivateKey, keyper KeyperIndex, networkID Hash, release 
 
 // Verify reports whether a keyper of committee made the attestation for release.
 func (a *Attestation) Verify(networkID Hash, committee *Roster, release *Release) bool {
-	return int(a.Keyper) < len(committee.Keypers) &&
-		committee.Keypers[a.Keyper].Identity.Verify(computeAttestationDigest(networkID, release, a.HeldAtMillis), a.Signature)
+	message, ok := a.computeDigest(networkID, release)
+	return ok && int(a.Keyper) < len(committee.Keypers) && committee.Keypers[a.Keyper].Identity.Verify(message, a.Signature)
 }
 
 // VerifyAttestations returns the result of Verify for each attestations[i] of releases[i].
@@ -57,8 +59,9 @@ func (a *Attestation) Verify(networkID Hash, committee *Roster, release *Release
 func VerifyAttestations(networkID Hash, committee *Roster, releases []*Release, attestations []Attestation) []bool {
 	claims := make([]eddsa.Claim, len(attestations))
 	for i, a := range attestations {
-		claims[i] = eddsa.Claim{Digest: computeAttestationDigest(networkID, releases[i], a.HeldAtMillis), Signature: a.Signature}
-		if int(a.Keyper) < len(committee.Keypers) { // No signature is valid under the zero key.
+		message, ok := a.computeDigest(networkID, releases[i])
+		claims[i] = eddsa.Claim{Digest: message, Signature: a.Signature}
+		if ok && int(a.Keyper) < len(committee.Keypers) { // No signature is valid under the zero key.
 			claims[i].PublicKey = committee.Keypers[a.Keyper].Identity
 		}
 	}

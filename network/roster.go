@@ -54,6 +54,8 @@ type Roster struct {
 	Exchange Identity `json:"exchange,omitzero"`
 	// Markets are the named markets.
 	Markets []Market `json:"markets,omitempty"`
+	// ProofVersion is 0 for version 1, or BatchedProofVersion. It applies to the rounds of the epochs that have this roster.
+	ProofVersion uint32 `json:"proof_version,omitzero"`
 }
 
 // Roles lists the roles in the order in which nodes are displayed.
@@ -88,15 +90,18 @@ func (r *Roster) ComputeHash() Hash {
 		addMembers(builder, r.GetMembers(role))
 	}
 	// The optional parts differ in length, so the encoding is unambiguous.
-	if r.Exchange != (Identity{}) || len(r.Markets) > 0 {
+	if r.Exchange != (Identity{}) || len(r.Markets) > 0 || r.ProofVersion != 0 {
 		builder.AddFixed(r.Exchange[:])
 	}
-	if len(r.Markets) > 0 {
+	if len(r.Markets) > 0 || r.ProofVersion != 0 {
 		builder.AddUint64(uint64(len(r.Markets)))
 		for _, market := range r.Markets {
 			builder.AddVariable([]byte(market.Name)).AddUint64(market.CreatedVersion).AddUint64(encodeFlag(market.Retiring))
 			addMembers(builder, market.Gateways)
 		}
+	}
+	if r.ProofVersion != 0 {
+		builder.AddUint64(uint64(r.ProofVersion))
 	}
 	return builder.Sum()
 }
@@ -121,6 +126,9 @@ func encodeFlag(isSet bool) uint64 {
 func (r *Roster) Validate() error {
 	if err := r.validateMarkets(); err != nil {
 		return err
+	}
+	if r.ProofVersion != 0 && r.ProofVersion != BatchedProofVersion {
+		return fmt.Errorf("proof_version is %d, expected %d or none", r.ProofVersion, BatchedProofVersion)
 	}
 	limits := map[Role]int{RoleRegistry: MaxRegistries, RoleKeyper: MaxKeypers, RoleGateway: MaxGateways}
 	owners := map[any]string{}

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/hashpath"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -31,18 +32,6 @@ func (p *ReceiptPath) UnmarshalText(text []byte) error {
 	}
 	*p = ReceiptPath(decoded)
 	return nil
-}
-
-// hashSiblings sorts the two hashes, so a path needs no positions. The input of a statement's digest
-// starts with a zero byte, so an inner node cannot pass for a receipt.
-func hashSiblings(a, b network.Hash) network.Hash {
-	if compareHashes(a, b) > 0 {
-		a, b = b, a
-	}
-	input := [1 + 2*sha256.Size]byte{1}
-	copy(input[1:], a[:])
-	copy(input[1+sha256.Size:], b[:])
-	return sha256.Sum256(input[:])
 }
 
 func buildRootStatement(marketID, root network.Hash) *digest.Builder {
@@ -68,11 +57,7 @@ func (r *Receipt) buildSignedStatement(marketID network.Hash) (*digest.Builder, 
 	if len(r.Path)%sha256.Size != 0 || len(r.Path) > maxPathLength*sha256.Size {
 		return nil, fmt.Errorf("path has %d bytes, expected up to %d hashes of %d", len(r.Path), maxPathLength, sha256.Size)
 	}
-	node := statement.Sum()
-	for sibling := range slices.Chunk([]byte(r.Path), sha256.Size) {
-		node = hashSiblings(node, network.Hash(sibling))
-	}
-	return buildRootStatement(marketID, node), nil
+	return buildRootStatement(marketID, hashpath.ComputeRoot(statement.Sum(), []byte(r.Path))), nil
 }
 
 // SignReceipts is Sign for each of receipts, with one signature for up to 64 of them, or 32 if any has a time.
@@ -98,24 +83,12 @@ func SignReceipts(receipts []Receipt, key ed25519.PrivateKey, marketID network.H
 
 // buildPaths returns the root of receipts, and sets paths to each one's path to it.
 func buildPaths(receipts []Receipt, paths [][]byte, marketID network.Hash) network.Hash {
-	if len(receipts) == 1 {
-		paths[0] = receipts[0].startPath(make([]byte, 0, maxPathLength*sha256.Size), marketID)
-		leaf := receipts[0].buildStatement(marketID).Sum()
-		if len(paths[0]) > 0 {
-			return hashSiblings(leaf, network.Hash(paths[0]))
-		}
-		return leaf
+	leaves := make([]network.Hash, len(receipts))
+	for i := range receipts {
+		paths[i] = receipts[i].startPath(make([]byte, 0, maxPathLength*sha256.Size), marketID)
+		leaves[i] = hashpath.ComputeRoot(receipts[i].buildStatement(marketID).Sum(), paths[i])
 	}
-	half := len(receipts) / 2
-	left, right := buildPaths(receipts[:half], paths[:half], marketID), buildPaths(receipts[half:], paths[half:], marketID)
-	for i := range paths {
-		if i < half {
-			paths[i] = append(paths[i], right[:]...)
-		} else {
-			paths[i] = append(paths[i], left[:]...)
-		}
-	}
-	return hashSiblings(left, right)
+	return hashpath.BuildPaths(leaves, paths)
 }
 
 // ReceiptVerifier verifies the receipts of one response, and checks a signature that they share only once.

@@ -80,9 +80,14 @@ func (d *Directory) GetPath(round network.Round) string {
 }
 
 // Add returns once the bids of opened are on the disk: in its export or, if its proof takes over a second, in a file for Run.
+// A round of a batch gets that file at once, because its proof waits for the batch's last round.
 func (d *Directory) Add(ctx context.Context, opened *client.OpenedRound) error {
 	round := opened.Release.Round
-	if !d.hasBacklog.Load() {
+	entry, err := d.client.GetScheduleEntry(ctx, round)
+	if err != nil {
+		return err
+	}
+	if first, last := entry.GetBatch(round, d.client.GetChain().Genesis.GetBatchSize()); first == last && !d.hasBacklog.Load() {
 		var hasTimedOut bool
 		err := d.saveExport(ctx, round, func(output io.Writer) error {
 			deadline := time.Now().Add(proofTimeout)
@@ -97,7 +102,7 @@ func (d *Directory) Add(ctx context.Context, opened *client.OpenedRound) error {
 		}
 		d.warn(fmt.Sprintf("round %d has no proof yet; its bids are saved, and its export and those of later rounds follow with their proofs", round))
 	}
-	if err := d.savePending(ctx, opened); err != nil {
+	if err := d.savePending(ctx, entry, opened); err != nil {
 		return err
 	}
 	d.hasBacklog.Store(true)
@@ -105,11 +110,7 @@ func (d *Directory) Add(ctx context.Context, opened *client.OpenedRound) error {
 	return nil
 }
 
-func (d *Directory) savePending(ctx context.Context, opened *client.OpenedRound) error {
-	entry, err := d.client.GetScheduleEntry(ctx, opened.Release.Round)
-	if err != nil {
-		return err
-	}
+func (d *Directory) savePending(ctx context.Context, entry *network.ScheduleEntry, opened *client.OpenedRound) error {
 	times, err := d.client.VerifyTimes(ctx, opened)
 	if err != nil {
 		return err

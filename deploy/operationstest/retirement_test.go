@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -60,15 +61,59 @@ func (d *deployment) fetchGauge(node *operatedNode, name string) int {
 // By the time it returns, no node accepts its peer connections.
 func TestKeyperThatWasDownDuringItsRemovalErasesItsSharesAndRetires(t *testing.T) {
 	d := newDeployment(t)
+	d.removeAbsentKeyper(d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 4, network.RoleGateway: 1}))
+}
+
+func TestProofVersion2BatchesOnlyNewRoundsAndIsHandedOver(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
 	founders := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 4, network.RoleGateway: 1})
+	gateway, keyDirectories := founders[network.RoleGateway][0], listKeyDirectories(founders[network.RoleKeyper][1:]...)
+	waitForRound := func() uint64 {
+		return decodeLines[roundLine](d, d.runCommand("round get +2 --json %s", networkFlags))[0].Round
+	}
+	selectVersion := func(version string) (laterRound uint64) {
+		d.changeRoster("--proof-version "+version, keyDirectories...)
+		wait.Until(d, wait.NewCheck("the takeover", func() bool { return d.fetchTakeoverStatus().InEffect }))
+		return waitForRound()
+	}
+	oldRound := waitForRound()
+	oldAttestations := d.fetchProof(gateway, oldRound).GetAttestations()
+	require.Empty(t, oldAttestations[0].GetBatch())
+
+	// An epoch may start or end with a batch of one round.
+	newRound := selectVersion("2")
+	require.NotEmpty(t, append(d.fetchProof(gateway, newRound).GetAttestations()[0].GetBatch(), d.fetchProof(gateway, newRound+2).GetAttestations()[0].GetBatch()...))
+	d.removeAbsentKeyper(founders)
+	lastRound := selectVersion("1")
+	require.Empty(t, d.fetchProof(gateway, lastRound).GetAttestations()[0].GetBatch())
+
+	for index, actual := range d.fetchProof(gateway, oldRound).GetAttestations() {
+		require.True(t, proto.Equal(oldAttestations[index], actual))
+	}
+	d.runCommand("proof export %d %d --all-signers --output proof.json %s", oldRound, lastRound, networkFlags)
+	d.runCommand("proof verify proof.json --network network.json")
+}
+
+func (d *deployment) fetchProof(gateway *operatedNode, round uint64) *tuvalov1.Proof {
+	httpClient := node.NewPublicClient(node.NewEnvironment().Dial)
+	defer httpClient.CloseIdleConnections()
+	response, err := tuvalov1connect.NewProofServiceClient(httpClient, "https://"+gateway.Config.PublicListen).GetProofs(
+		d.Context(), connect.NewRequest(&tuvalov1.GetProofsRequest{FirstRound: round, IncludeLaterAttestations: true}))
+	require.NoError(d, err)
+	return response.Msg.GetProofs()[0]
+}
+
+// removeAbsentKeyper replaces the first keyper while it is down, and starts it again after the erasure of its last epoch.
+func (d *deployment) removeAbsentKeyper(founders map[network.Role][]*operatedNode) {
 	removed, remaining := founders[network.RoleKeyper][0], founders[network.RoleKeyper][1:]
 	listShareFiles := func() []string {
 		paths, err := filepath.Glob(removed.join("data/secret-shares/*.share"))
-		require.NoError(t, err)
+		require.NoError(d, err)
 		return paths
 	}
 	removed.Kill()
-	require.NotEmpty(t, listShareFiles())
+	require.NotEmpty(d, listShareFiles())
 	missedRound := decodeLines[roundLine](d, d.runCommand("round get +2 --json %s", networkFlags))[0].Round
 
 	added := d.createNode(network.RoleKeyper, "acme", "")
@@ -85,12 +130,7 @@ func TestKeyperThatWasDownDuringItsRemovalErasesItsSharesAndRetires(t *testing.T
 
 	d.startNodes(removed)
 	d.waitForReadiness("the node is retired", removed)
-	httpClient := node.NewPublicClient(node.NewEnvironment().Dial)
-	defer httpClient.CloseIdleConnections()
-	response, err := tuvalov1connect.NewProofServiceClient(httpClient, "https://"+founders[network.RoleGateway][0].Config.PublicListen).GetProofs(
-		t.Context(), connect.NewRequest(&tuvalov1.GetProofsRequest{FirstRound: missedRound, IncludeLaterAttestations: true}))
-	require.NoError(t, err)
-	require.Len(t, response.Msg.GetProofs()[0].GetLaterAttestations(), 1, "the removed keyper has attested its missed round")
+	require.Len(d, d.fetchProof(founders[network.RoleGateway][0], missedRound).GetLaterAttestations(), 1, "the removed keyper has attested its missed round")
 	wait.Until(d, wait.NewCheck("no secret share file", func() bool { return len(listShareFiles()) == 0 }))
 }
 

@@ -35,6 +35,11 @@ func newCommitteeProposeCommand() *cobra.Command {
 	paths := command.Flags().StringArray("add", nil, "add the node that a descriptor `FILE` describes; may be repeated")
 	removed := command.Flags().StringSlice("remove", nil, "remove the node with this `NAME`; may be repeated")
 	threshold := command.Flags().Int("threshold", 0, "the new threshold (default: unchanged, or more than two thirds if the keyper count changes)")
+	proofVersion := command.Flags().Uint32("proof-version", 0,
+		"change only the proof version: 2 attests up to 3.2 s of rounds at once, and stops older nodes and clients for good")
+	for _, name := range []string{"add", "remove", "threshold"} {
+		command.MarkFlagsMutuallyExclusive("proof-version", name)
+	}
 	return attachSession(command, sessionFlags{key: approverKey, timeout: defaultTimeout}, func(s *session, _ []string) error {
 		added, err := loadDescriptors(*paths)
 		if err := errors.Join(err, refuseZeroFlags(command, "threshold")); err != nil {
@@ -42,6 +47,13 @@ func newCommitteeProposeCommand() *cobra.Command {
 		}
 		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
 			return err
+		}
+		if command.Flags().Changed("proof-version") {
+			next, err := descriptor.DeriveProofVersion(s.client.GetChain(), *proofVersion)
+			if err != nil {
+				return err
+			}
+			return approveRoster(s, next)
 		}
 		if err := assignGateways(s.client.GetChain(), command.Flags().Changed("market"), *removed, added); err != nil {
 			return err
@@ -148,6 +160,7 @@ type proposalOutput struct {
 	RequiredKeyperCount int                     `json:"required_keyper_count"`
 	AwaitsExchange      bool                    `json:"awaits_exchange"`
 	NewExchange         network.Identity        `json:"new_exchange,omitzero"`
+	NewProofVersion     uint32                  `json:"new_proof_version,omitzero"`
 	MarketChanges       []string                `json:"market_changes,omitempty"`
 }
 
@@ -166,6 +179,9 @@ func describeProposal(chain *network.Chain, proposal client.RosterProposal) (pro
 	}
 	if next.Exchange != current.Exchange {
 		output.NewExchange = next.Exchange
+	}
+	if next.ProofVersion != current.ProofVersion {
+		output.NewProofVersion = max(next.ProofVersion, 1)
 	}
 	for _, vote := range proposal.Approvals {
 		if int(vote.Index) < len(current.Keypers) {
@@ -196,6 +212,9 @@ func (p proposalOutput) String() string {
 	}
 	if p.NewExchange != (network.Identity{}) {
 		fmt.Fprintf(&text, "  replace the exchange's root key with %s\n", p.NewExchange)
+	}
+	if p.NewProofVersion != 0 {
+		fmt.Fprintf(&text, "  use proof version %d for the rounds of later epochs\n", p.NewProofVersion)
 	}
 	if p.RequiredKeyperCount > 0 {
 		fmt.Fprintf(&text, "  approved by %d of the required %d keypers: %s\n", len(p.Approvers), p.RequiredKeyperCount, strings.Join(p.Approvers, " "))

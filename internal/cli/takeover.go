@@ -64,7 +64,7 @@ func findCommitteeVersion(chain *network.Chain, roster *network.Roster) uint64 {
 	version := roster.Version
 	for ; version > 0; version-- {
 		previous, err := chain.GetRoster(version - 1)
-		if err != nil || previous.Threshold != roster.Threshold || !slices.Equal(previous.Keypers, roster.Keypers) {
+		if err != nil || previous.Threshold != roster.Threshold || previous.ProofVersion != roster.ProofVersion || !slices.Equal(previous.Keypers, roster.Keypers) {
 			break
 		}
 	}

@@ -47,14 +47,17 @@ func (g *gateway) newLockProofSource() consistency.ProofSource {
 }
 
 func (g *gateway) newRemoteProofs(releaser *releasedriver.Releaser, fetch archive.FetchFunc) *archive.Remote {
-	return &archive.Remote{Releases: releaser, Rosters: g.follower, Client: node.NewPublicClient(g.runtime.Env.Dial), Fetch: fetch}
+	series := releaser.GetSeries()
+	return &archive.Remote{
+		Releases: releaser, Rosters: g.follower, Client: node.NewPublicClient(g.runtime.Env.Dial), Fetch: fetch, Schedule: series, BatchSize: series.BatchSize,
+	}
 }
 
 // startArchive collects the attestations of releaser's series in log, which adds keyOffset to their rounds.
 func (g *gateway) startArchive(host node.Host, releaser *releasedriver.Releaser, log archive.Log, keyOffset network.Round) *archive.Archive {
 	series := releaser.GetSeries()
 	local := archive.New(archive.Config{
-		Log: log, Releases: releaser, Schedule: series, Rosters: g.follower, AttestationID: series.AttestationID,
+		Log: log, Releases: releaser, Schedule: series, Rosters: g.follower, AttestationID: series.AttestationID, BatchSize: series.BatchSize,
 		IsLeader: g.group.IsLeader, IsConnected: host.Mesh.IsConnected, Logger: host.Log,
 	})
 	releaser.HandleAttestations(local.AddAttestations)

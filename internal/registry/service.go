@@ -102,7 +102,7 @@ func (s *server) waitForLastChange(ctx context.Context, current *network.Roster)
 
 // checkProposal is no rule of the state machine, whose log may hold proposals from before this check.
 func (s *server) checkProposal(current, next *network.Roster) error {
-	return cmp.Or(descriptor.CheckAddresses(current, next), s.checkMarketFormat(current, next))
+	return cmp.Or(descriptor.CheckAddresses(current, next), s.checkMarketFormat(current, next), s.checkProofVersion(current, next))
 }
 
 func describeProposal(chain *network.Chain, proposal *schedule.Proposal) (*tuvalov1.RosterProposal, error) {

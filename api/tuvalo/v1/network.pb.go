@@ -174,8 +174,10 @@ type Roster struct {
 	// Those of the default market.
 	Gateways []*Member `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The exchange's root key. Empty until that of the genesis is replaced.
-	Exchange      []byte    `protobuf:"bytes,7,opt,name=exchange,proto3" json:"exchange,omitempty"`
-	Markets       []*Market `protobuf:"bytes,50,rep,name=markets,proto3" json:"markets,omitempty"`
+	Exchange []byte    `protobuf:"bytes,7,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	Markets  []*Market `protobuf:"bytes,50,rep,name=markets,proto3" json:"markets,omitempty"`
+	// 2 if the keypers attest batches of rounds. 0 means version 1.
+	ProofVersion  uint32 `protobuf:"varint,220,opt,name=proof_version,json=proofVersion,proto3" json:"proof_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,13 @@ func (x *Roster) GetMarkets() []*Market {
 		return x.Markets
 	}
 	return nil
+}
+
+func (x *Roster) GetProofVersion() uint32 {
+	if x != nil {
+		return x.ProofVersion
+	}
+	return 0
 }
 
 // A named, independent group of gateways.
@@ -696,10 +705,12 @@ func (x *Release) GetSignature() []byte {
 }
 
 type Attestation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keyper        uint32                 `protobuf:"varint,1,opt,name=keyper,proto3" json:"keyper,omitempty"`
-	HeldAtMs      uint64                 `protobuf:"varint,2,opt,name=held_at_ms,json=heldAtMs,proto3" json:"held_at_ms,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Keyper    uint32                 `protobuf:"varint,1,opt,name=keyper,proto3" json:"keyper,omitempty"`
+	HeldAtMs  uint64                 `protobuf:"varint,2,opt,name=held_at_ms,json=heldAtMs,proto3" json:"held_at_ms,omitempty"`
+	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Set if the signature covers a batch of rounds: the index of this one, the times and a Merkle path.
+	Batch         []byte `protobuf:"bytes,220,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +762,13 @@ func (x *Attestation) GetHeldAtMs() uint64 {
 func (x *Attestation) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *Attestation) GetBatch() []byte {
+	if x != nil {
+		return x.Batch
 	}
 	return nil
 }
@@ -961,7 +979,7 @@ const file_tuvalo_v1_network_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x10\n" +
 	"\x03url\x18\x05 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"non_voting\x18\x06 \x01(\bR\tnonVoting\"\xb4\x02\n" +
+	"non_voting\x18\x06 \x01(\bR\tnonVoting\"\xda\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x1c\n" +
@@ -972,7 +990,8 @@ const file_tuvalo_v1_network_proto_rawDesc = "" +
 	"registries\x12-\n" +
 	"\bgateways\x18\x06 \x03(\v2\x11.tuvalo.v1.MemberR\bgateways\x12\x1a\n" +
 	"\bexchange\x18\a \x01(\fR\bexchange\x12+\n" +
-	"\amarkets\x182 \x03(\v2\x11.tuvalo.v1.MarketR\amarkets\"\x90\x01\n" +
+	"\amarkets\x182 \x03(\v2\x11.tuvalo.v1.MarketR\amarkets\x12$\n" +
+	"\rproof_version\x18\xdc\x01 \x01(\rR\fproofVersion\"\x90\x01\n" +
 	"\x06Market\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcreated_version\x18\x02 \x01(\x04R\x0ecreatedVersion\x12-\n" +
@@ -1011,12 +1030,13 @@ const file_tuvalo_v1_network_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"a\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"x\n" +
 	"\vAttestation\x12\x16\n" +
 	"\x06keyper\x18\x01 \x01(\rR\x06keyper\x12\x1c\n" +
 	"\n" +
 	"held_at_ms\x18\x02 \x01(\x04R\bheldAtMs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"n\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x15\n" +
+	"\x05batch\x18\xdc\x01 \x01(\fR\x05batch\"n\n" +
 	"\x06BidSet\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tbid_count\x18\x02 \x01(\x04R\bbidCount\x12\x12\n" +

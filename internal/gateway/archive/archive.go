@@ -67,8 +67,9 @@ type Config struct {
 	Releases Releases
 	Schedule Schedule
 	Rosters  Rosters
-	// AttestationID is that of the series.
+	// AttestationID and BatchSize are those of the series.
 	AttestationID network.Hash
+	BatchSize     int
 	IsLeader      func() bool
 	IsConnected   func(network.Identity) bool
 	Logger        *slog.Logger

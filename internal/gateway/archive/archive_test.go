@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -221,24 +222,32 @@ func TestRoundIsArchivedOnceAThresholdHasNoEarlierHole(t *testing.T) {
 	})
 }
 
-// BenchmarkVerifyBacklog times the verification that the proofs of a ten-minute outage wait for, at 64 keypers.
+// BenchmarkVerifyBacklog times the verification that the proofs of a backlog of 640 rounds wait for, at 64 keypers.
 func BenchmarkVerifyBacklog(b *testing.B) {
 	fixture := networktest.New(b, networktest.Options{Keypers: 64})
-	backlog := make([]pendingRound, 600)
-	for i := range backlog {
-		pending := &backlog[i]
-		pending.release, pending.committee = network.Release{Round: network.Round(i + 1)}, &fixture.Genesis.Roster
-		for index, keyper := range fixture.Keypers {
-			attestation := network.Attest(keyper.Key, network.KeyperIndex(index), fixture.Chain.ID, &pending.release, 1)
-			pending.queued = append(pending.queued, attestation)
+	for _, batchSize := range []int{1, network.MaxBatchRounds} {
+		backlog := make([]pendingRound, 640/batchSize)
+		for i := range backlog {
+			releases := make([]network.Release, batchSize)
+			for offset := range releases {
+				releases[offset].Round = network.Round(i*batchSize + offset + 1)
+			}
+			pending := &backlog[i]
+			pending.batch, pending.committee = network.NewReleaseBatch(releases), &fixture.Genesis.Roster
+			for index, keyper := range fixture.Keypers {
+				attestation := pending.batch.Attest(keyper.Key, network.KeyperIndex(index), fixture.Chain.ID, 0, make([]uint64, batchSize))
+				pending.queued = append(pending.queued, attestation)
+			}
 		}
-	}
-	for b.Loop() {
-		var rounds []*pendingRound
-		for _, pending := range backlog {
-			rounds = append(rounds, &pending)
-		}
-		v := &verifier{attestationID: fixture.Chain.ID}
-		require.Len(b, v.verifyRounds(rounds, func(committee *network.Roster) int { return committee.Threshold }), 600*43)
+		b.Run(fmt.Sprint("batch_size=", batchSize), func(b *testing.B) {
+			for b.Loop() {
+				var rounds []*pendingRound
+				for _, pending := range backlog {
+					rounds = append(rounds, &pending)
+				}
+				v := &verifier{attestationID: fixture.Chain.ID}
+				require.Len(b, v.verifyRounds(rounds, func(committee *network.Roster) int { return committee.Threshold }), len(backlog)*43)
+			}
+		})
 	}
 }

@@ -17,12 +17,12 @@ import (
 // commits for its proofs, which fit into a second also between regions.
 const maxCommandAttestations = 4096
 
-// The attestations of maxBatchRounds rounds share the work on their keys, and their tables still fit a core's cache.
-const maxBatchRounds = 16
+// The attestations of maxVerifiedTogether rounds share the work on their keys, and their tables still fit a core's cache.
+const maxVerifiedTogether = 16
 
-// pendingRound holds the unverified attestations of one round that the archive lacks.
+// pendingRound holds the unverified attestations of one batch that the archive lacks.
 type pendingRound struct {
-	release   network.Release
+	batch     *network.ReleaseBatch
 	committee *network.Roster
 	// queued is sorted by time, so that a proof gets the earliest. Each is from the keyper that it names.
 	queued []network.Attestation
@@ -50,7 +50,9 @@ func (a *Archive) commitInbox(ctx context.Context, inbox map[network.Round]map[n
 			a.Logger.Debug("attestations not verified", "round", round, "error", err)
 			break
 		}
-		rounds = append(rounds, pending)
+		if pending != nil {
+			rounds = append(rounds, pending)
+		}
 	}
 	slices.Reverse(rounds)
 	v := &verifier{attestationID: a.AttestationID}
@@ -60,6 +62,7 @@ func (a *Archive) commitInbox(ctx context.Context, inbox map[network.Round]map[n
 	return a.commitRounds(ctx, v, rounds, func(committee *network.Roster) int { return len(committee.Keypers) })
 }
 
+// loadRound returns nil if round starts no batch, or one that has not ended. It queues the attestations of the latter again.
 func (a *Archive) loadRound(ctx context.Context, round network.Round, queued map[network.Identity]network.Attestation,
 ) (*pendingRound, error) {
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
@@ -68,7 +71,20 @@ func (a *Archive) loadRound(ctx context.Context, round network.Round, queued map
 	if err != nil {
 		return nil, err
 	}
-	release, err := a.Releases.WaitRelease(ctx, round)
+	first, last := entry.GetBatch(round, a.BatchSize)
+	if first != round {
+		return nil, nil
+	}
+	// A wait would let a lying keyper hold up every earlier batch.
+	if last > max(round, a.Releases.GetReleasedThrough()) {
+		for _, member := range entry.Epoch.Roster.Keypers {
+			if attestation, isQueued := queued[member.Identity]; isQueued {
+				a.queueAttestation(member.Identity, round, attestation)
+			}
+		}
+		return nil, nil
+	}
+	batch, err := a.waitBatch(ctx, first, last)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +92,7 @@ func (a *Archive) loadRound(ctx context.Context, round network.Round, queued map
 	if err != nil {
 		return nil, err
 	}
-	pending := &pendingRound{release: release, committee: entry.Epoch.Roster, validCount: len(archived[0])}
+	pending := &pendingRound{batch: batch, committee: entry.Epoch.Roster, validCount: len(archived[0])}
 	for index, member := range pending.committee.Keypers {
 		attestation, isQueued := queued[member.Identity]
 		if isQueued && int(attestation.Keyper) == index && !containsKeyper(archived[0], index) {
@@ -120,7 +136,7 @@ func (v *verifier) verifyRounds(rounds []*pendingRound, getTarget func(*network.
 	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	for rest := rounds; len(rest) > 0; {
 		count := 1
-		for count < min(len(rest), maxBatchRounds) && rest[count].committee.Version == rest[0].committee.Version {
+		for count < min(len(rest), maxVerifiedTogether) && rest[count].committee.Version == rest[0].committee.Version {
 			count++
 		}
 		batch := rest[:count]
@@ -144,12 +160,15 @@ func (v *verifier) verifyBatch(rounds []*pendingRound, targetCount int) bool {
 	committee := rounds[0].committee
 	var owners []*pendingRound
 	var releases []*network.Release
-	var attestations []network.Attestation
+	var stored, attestations []network.Attestation
 	for _, pending := range rounds {
 		for count := pending.validCount; len(pending.queued) > 0 && count < targetCount; pending.queued = pending.queued[1:] {
-			if _, isRejected := v.rejected.Load(committee.Keypers[pending.queued[0].Keyper].Identity); !isRejected {
-				owners, releases = append(owners, pending), append(releases, &pending.release)
-				attestations, count = append(attestations, pending.queued[0]), count+1
+			if _, isRejected := v.rejected.Load(committee.Keypers[pending.queued[0].Keyper].Identity); isRejected {
+				continue
+			}
+			if expanded, ok := pending.batch.Expand(pending.queued[0], 0); ok {
+				owners, releases = append(owners, pending), append(releases, &pending.batch.Releases[0])
+				stored, attestations, count = append(stored, pending.queued[0]), append(attestations, expanded), count+1
 			}
 		}
 	}
@@ -160,7 +179,7 @@ func (v *verifier) verifyBatch(rounds []*pendingRound, targetCount int) bool {
 			continue
 		}
 		pending.validCount++
-		pending.verified = append(pending.verified, bidlog.RoundAttestation{Round: pending.release.Round, Attestation: attestations[i]})
+		pending.verified = append(pending.verified, bidlog.RoundAttestation{Round: releases[i].Round, Attestation: stored[i]})
 	}
 	return !slices.Contains(isValid, false)
 }

@@ -108,15 +108,21 @@ func (a *Archive) findUnattested(
 		return nil, err
 	}
 	response := &peerpb.HandOverAttestationsResponse{NextRound: uint64(last + 1)}
-	for offset := 0; offset < len(archived) && len(response.Releases) < releasedriver.MaxHandoverCount; offset++ {
-		if containsKeyper(archived[offset], index) {
+	for offset, attestations := range archived {
+		round := first + network.Round(offset)
+		batchFirst, batchLast := entry.GetBatch(round, a.BatchSize)
+		if batchFirst != round || containsKeyper(attestations, index) {
 			continue
 		}
-		release, err := a.Releases.WaitRelease(ctx, first+network.Round(offset))
+		if len(response.Releases)+int(batchLast-round) >= releasedriver.MaxHandoverCount {
+			break
+		}
+		batch, err := a.waitBatch(ctx, round, batchLast)
 		if err != nil {
 			return nil, err
 		}
-		response.NextRound, response.Releases = min(response.NextRound, uint64(release.Round)), append(response.Releases, convert.EncodeRelease(release))
+		response.NextRound = min(response.NextRound, uint64(round))
+		response.Releases = append(response.Releases, convert.Map(batch.Releases, convert.EncodeRelease)...)
 	}
 	if len(response.Releases) > 0 {
 		response.Entry = &peerpb.ScheduleEntry{

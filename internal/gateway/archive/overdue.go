@@ -46,7 +46,8 @@ func (a *Archive) checkProofDeadline(ctx context.Context, deadline proofDeadline
 			return proofDeadline{}
 		}
 	}
-	round, timeout := a.Releases.GetReleasedThrough(), proofTimeout
+	round, _ := a.findLastBatchEnd(ctx, a.Releases.GetReleasedThrough()) // After an error, the next call sets the deadline.
+	timeout := proofTimeout
 	if deadline.round != 0 && round > deadline.round {
 		timeout += time.Duration(min(round-deadline.round, maxInboxRounds)) * proofTimeoutPerRound
 	}

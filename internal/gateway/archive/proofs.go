@@ -8,6 +8,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
+// maxReadAttestations keeps the proofs of a large committee within a client's limit on a response. Each may have 500 bytes.
+const maxReadAttestations = 1 << 16
+
 // WaitProofs waits for the proof of the round first, and returns it with those of
 // its successors that are ready: at most count proofs, without a hole.
 func (a *Archive) WaitProofs(ctx context.Context, first network.Round, count int) ([]proof.Proof, error) {
@@ -28,29 +31,40 @@ func (a *Archive) WaitProofs(ctx context.Context, first network.Round, count int
 }
 
 func (a *Archive) readProofs(ctx context.Context, first network.Round, count int) (proofs []proof.Proof, err error) {
-	rounds, err := a.Log.ReadAttestations(first, count)
+	entry, err := a.Schedule.FetchEntry(ctx, first)
+	if err != nil {
+		return nil, err
+	}
+	start, _ := entry.GetBatch(first, a.BatchSize)
+	end := first + network.Round(count)
+	archived, err := a.Log.ReadAttestations(start, int(end-start))
 	if err != nil {
 		return nil, err
 	}
 	releasedThrough := max(first, a.Releases.GetReleasedThrough())
-	for i, attestations := range rounds {
-		round := first + network.Round(i)
-		if round > releasedThrough {
+	for round := first; round < end && round <= releasedThrough && len(proofs)*len(entry.Epoch.Roster.Keypers) < maxReadAttestations; {
+		if entry, err = a.Schedule.FetchEntry(ctx, round); err != nil {
+			return nil, err
+		}
+		batchFirst, batchLast := entry.GetBatch(round, a.BatchSize)
+		stored, threshold := archived[batchFirst-start], entry.Epoch.Roster.Threshold
+		if len(stored) < threshold {
 			break
 		}
-		entry, err := a.Schedule.FetchEntry(ctx, round)
+		batch, err := a.waitBatch(ctx, batchFirst, batchLast)
 		if err != nil {
 			return nil, err
 		}
-		threshold := entry.Epoch.Roster.Threshold
-		if len(attestations) < threshold {
-			break
+		for ; round < end && round <= batchLast; round++ {
+			index, attestations := int(round-batchFirst), make([]network.Attestation, len(stored))
+			for i := range stored {
+				var ok bool
+				if attestations[i], ok = batch.Expand(stored[i], index); !ok {
+					return nil, fmt.Errorf("the archived attestation of keyper %d is not one of the rounds %d to %d", stored[i].Keyper, batchFirst, batchLast)
+				}
+			}
+			proofs = append(proofs, proof.Proof{Release: batch.Releases[index], Attestations: attestations[:threshold], LaterAttestations: attestations[threshold:]})
 		}
-		release, err := a.Releases.WaitRelease(ctx, round)
-		if err != nil {
-			return nil, err
-		}
-		proofs = append(proofs, proof.Proof{Release: release, Attestations: attestations[:threshold], LaterAttestations: attestations[threshold:]})
 	}
 	return proofs, nil
 }

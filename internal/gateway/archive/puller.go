@@ -74,6 +74,10 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 		if deadline = (proofDeadline{}); limit == 0 {
 			continue
 		}
+		limit, err := a.findLastBatchEnd(ctx, limit)
+		if err != nil {
+			continue
+		}
 		for chain := a.Rosters.GetChain(); rosterCount <= chain.GetLatestRoster().Version; rosterCount++ {
 			roster, err := chain.GetRoster(rosterCount)
 			if err != nil {
@@ -188,6 +192,9 @@ func (a *Archive) pullWindow(ctx context.Context, keyper network.Identity, first
 		entry, err := a.Schedule.FetchEntry(ctx, round)
 		if err != nil {
 			return first, err
+		}
+		if first, _ := entry.GetBatch(round, a.BatchSize); first != round {
+			continue
 		}
 		if index, member := entry.Epoch.Roster.FindMember(network.RoleKeyper, keyper); member && !containsKeyper(attestations, index) {
 			holes = append(holes, round)

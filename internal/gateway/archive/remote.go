@@ -38,6 +38,9 @@ type Remote struct {
 	Rosters  Rosters
 	Client   *http.Client
 	Fetch    FetchFunc
+	// Schedule and BatchSize are those of the series.
+	Schedule  Schedule
+	BatchSize int
 
 	// callCount rotates the gateways, so that a client's retry gets past one that answers wrongly.
 	callCount atomic.Uint64
@@ -49,6 +52,17 @@ type Remote struct {
 func (r *Remote) WaitProofs(ctx context.Context, first network.Round, count int) ([]proof.Proof, error) {
 	if _, err := r.Releases.WaitRelease(ctx, first); err != nil {
 		return nil, err
+	}
+	// No gateway can answer before the batch has ended, which may take longer than remoteTimeout.
+	if r.BatchSize > 1 {
+		entry, err := r.Schedule.FetchEntry(ctx, first)
+		if err != nil {
+			return nil, err
+		}
+		_, last := entry.GetBatch(first, r.BatchSize)
+		if _, err := r.Releases.WaitRelease(ctx, last); err != nil {
+			return nil, err
+		}
 	}
 	for {
 		shared, err, _ := r.calls.Do(fmt.Sprint(first, count), func() (any, error) { return r.fetchFromAny(ctx, first, count) })

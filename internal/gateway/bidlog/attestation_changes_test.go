@@ -61,7 +61,7 @@ func TestOnlyAttestationsOfTheGivenRoundsAreSelected(t *testing.T) {
 	encodeCommand := func(kind byte, rounds ...network.Round) (command []byte) {
 		command = []byte{kind}
 		for _, round := range rounds {
-			command, _ = binary.Append(command, binary.BigEndian, RoundAttestation{round, network.Attestation{Keyper: 3}})
+			command = append(binary.BigEndian.AppendUint64(command, uint64(round)), make([]byte, attestationSize)...)
 		}
 		return command
 	}

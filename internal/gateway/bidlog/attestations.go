@@ -2,7 +2,7 @@ package bidlog
 
 import (
 	"context"
-	"encoding/binary"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -16,7 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// RoundAttestation is a verified attestation with its round.
+// RoundAttestation is a verified attestation with its round. That of a batch is in the stored form, with the first round.
 type RoundAttestation struct {
 	Round       network.Round
 	Attestation network.Attestation
@@ -31,7 +31,12 @@ type KeyperCursor struct {
 // AddAttestations archives attestations. A keyper's first one for a round counts.
 // The command is cheapest to apply if they are grouped by round.
 func (l *Log) AddAttestations(ctx context.Context, attestations []RoundAttestation) error {
-	return proposeItems(ctx, l, commandAttest, attestations...)
+	isBatch := func(item RoundAttestation) bool { return item.Attestation.Batch != "" }
+	if format := l.group.GetActiveFormat(); format < BatchFormat && slices.ContainsFunc(attestations, isBatch) {
+		return fmt.Errorf("archive batched attestations: the gateways have format %d, expected %d", format, BatchFormat)
+	}
+	_, err := l.group.Propose(ctx, encodeAttestCommand(attestations))
+	return err
 }
 
 // SelectAttestations returns one command for each of commands that has attestations of rounds, with only those.
@@ -40,10 +45,9 @@ func SelectAttestations(commands [][]byte, rounds roundset.Set) (selected [][]by
 		if len(command) == 0 || command[0] != commandAttest {
 			continue
 		}
-		items := slices.DeleteFunc(decodeItems[RoundAttestation](command[1:]), func(item RoundAttestation) bool { return !rounds.Contains(item.Round) })
+		items := slices.DeleteFunc(decodeAttestCommand(command[1:]), func(item RoundAttestation) bool { return !rounds.Contains(item.Round) })
 		if len(items) > 0 {
-			encoded, _ := binary.Append([]byte{commandAttest}, binary.BigEndian, items) // The type has a fixed size.
-			selected = append(selected, encoded)
+			selected = append(selected, encodeAttestCommand(items))
 		}
 	}
 	return selected
@@ -59,7 +63,7 @@ func ListArchiveRecords(commands [][]byte, rounds roundset.Set) (records []segme
 		} else if len(command) > 0 && command[0] == commandDeny {
 			records = append(records, listDenialRecords(command[1:])...)
 		} else if len(command) > 0 && command[0] == commandAttest {
-			items := decodeItems[RoundAttestation](command[1:])
+			items := decodeAttestCommand(command[1:])
 			for index, item := range items {
 				if index == 0 || item.Round != items[index-1].Round {
 					records = append(records, segment.LoggedRecord{Round: item.Round, Type: segment.RecordAttestations})
@@ -155,7 +159,11 @@ func (l *Log) MayHaveChangedProof(read proof.Proof) bool {
 	}
 	// An addition that follows the read, or repeats a later attestation, raises only the count.
 	// One that repeats an attestation of the proof matches only the keyper.
-	added := changes.addedKeypers[read.Release.Round]
+	round := read.Release.Round
+	if len(read.Attestations) > 0 {
+		round -= network.Round(read.Attestations[0].Batch.GetIndex())
+	}
+	added := changes.addedKeypers[round]
 	return len(added) > len(read.LaterAttestations) && slices.ContainsFunc(read.Attestations, func(attestation network.Attestation) bool {
 		return slices.Contains(added, attestation.Keyper)
 	})
@@ -213,7 +221,7 @@ func (l *Log) ReadCursor(keyper network.Identity) (through network.Round, err er
 
 func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err error) {
 	m.attested = true
-	for items := decodeItems[RoundAttestation](body); len(items) > 0 && err == nil; {
+	for items := decodeAttestCommand(body); len(items) > 0 && err == nil; {
 		round, key := items[0].Round, statekv.MakeRoundKey(migrate.PrefixAttestations, items[0].Round)
 		var legacy, added []byte
 		var keypers []network.KeyperIndex
@@ -237,24 +245,17 @@ func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err e
 }
 
 func (m *Machine) archiveAttestations(batch *pebble.Batch, round network.Round, encoded []byte) error {
-	for data := range slices.Chunk(encoded, segment.MaxArchiveDataSize/attestationSize*attestationSize) {
+	for len(encoded) > 0 {
+		data := truncateAttestations(encoded, len(encoded), segment.MaxArchiveDataSize)
+		if len(data) == 0 {
+			return nil // Only a part of an attestation is left.
+		}
+		encoded = encoded[len(data):]
 		if err := m.appendArchive(batch, round, segment.RecordAttestations, data); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// dropRepeatedKeypers returns the first of each keyper's encoded attestations, in order.
-func dropRepeatedKeypers(encoded []byte) []byte {
-	kept, seen := make([]byte, 0, len(encoded)), make(map[uint16]bool, len(encoded)/attestationSize)
-	for attestation := range slices.Chunk(encoded, attestationSize) {
-		if keyper := binary.BigEndian.Uint16(attestation); !seen[keyper] {
-			seen[keyper] = true
-			kept = append(kept, attestation...)
-		}
-	}
-	return kept
 }
 
 func (*Machine) applyAdvance(batch *pebble.Batch, cursor KeyperCursor) error {
@@ -264,21 +265,4 @@ func (*Machine) applyAdvance(batch *pebble.Batch, cursor KeyperCursor) error {
 		return err
 	}
 	return batch.Set(key, statekv.AppendUint64(nil, cursor.Through), nil)
-}
-
-func appendAttestation(buffer []byte, attestation *network.Attestation) []byte {
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(attestation.Keyper))
-	return append(statekv.AppendUint64(buffer, attestation.HeldAtMillis), attestation.Signature[:]...)
-}
-
-func decodeAttestations(value []byte) []network.Attestation {
-	attestations := make([]network.Attestation, 0, len(value)/attestationSize)
-	for ; len(value) >= attestationSize; value = value[attestationSize:] {
-		attestations = append(attestations, network.Attestation{
-			Keyper:       network.KeyperIndex(binary.BigEndian.Uint16(value)),
-			HeldAtMillis: binary.BigEndian.Uint64(value[2:]),
-			Signature:    network.Signature(value[10:]),
-		})
-	}
-	return attestations
 }

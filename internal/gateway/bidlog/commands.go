@@ -14,7 +14,7 @@ const (
 	commandClose        // closeItem
 	commandEnroll       // Trader
 	commandRevoke       // network.Identity
-	commandAttest       // RoundAttestation
+	commandAttest       // see attestation_format.go
 	commandAdvance      // KeyperCursor
 	commandExpire       // expireItem
 	// commandSubmitAbsent is 8 ignored bytes, then the items of commandSubmit.

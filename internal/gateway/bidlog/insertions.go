@@ -18,14 +18,17 @@ import (
 
 // A salvage can lose a proof's attestations and keep later ones of its round. An insertion puts the lost ones before
 // those again. It may come from an uncommitted entry, so it is only appended if the records before it make a proof.
-// Its archive record is an insertionHeader and attestations, which no other record of attestations matches in size.
+// Its archive record is an insertionHeader and attestations, which no record of single attestations matches in size.
+// Batches vary in size, so their insertion has batchInsertionFlag instead.
 
 // commandInsertAttestations is a round and the data of its record. Only a rebuild, which activates format 4 first, appends it.
 const commandInsertAttestations byte = 50
 
 const (
 	insertionHeaderSize = 8
-	maxInsertedSize     = (segment.MaxArchiveDataSize - insertionHeaderSize) / attestationSize * attestationSize
+	maxInsertedSize     = segment.MaxArchiveDataSize - insertionHeaderSize
+	// batchInsertionFlag is in the header's first byte. No keyper index and no threshold has it.
+	batchInsertionFlag = 0x40
 )
 
 type insertionHeader struct {
@@ -58,7 +61,8 @@ func (l *Log) PlanProofRestoration(
 			plan.Insertions = append(plan.Insertions, command)
 		}
 		if failure = cmp.Or(err, failure); !isVerified {
-			plan.UnverifiedRounds = plan.UnverifiedRounds.Union(roundset.New(round, round))
+			roundCount := decodeAttestations(attestations[round])[0].Batch.GetRoundCount()
+			plan.UnverifiedRounds = plan.UnverifiedRounds.Union(roundset.New(round, round+network.Round(roundCount)-1))
 		}
 	}
 	return plan, failure
@@ -83,10 +87,13 @@ func (l *Log) planInsertion(
 		return nil, false, err
 	}
 	header, _ := binary.Append(nil, binary.BigEndian, insertionHeader{uint32(threshold), uint32(slices.Max(gapIndexes))}) // The type has a fixed size.
-	insertion := slices.Concat(header, logged[:min(len(logged), maxInsertedSize)])
+	if logged[0]&batchFlag != 0 {
+		header[0] |= batchInsertionFlag
+	}
+	insertion := slices.Concat(header, truncateAttestations(logged, len(logged), maxInsertedSize))
 	computeProof := func(index int, record []byte) []byte {
 		joined := joinAttestationRecords(slices.Insert(slices.Clone(records), min(index, len(records)), record))
-		return joined[:min(len(joined), threshold*attestationSize)]
+		return truncateAttestations(joined, threshold, len(joined))
 	}
 	restored := computeProof(len(records), insertion)
 	isVerified = !slices.ContainsFunc(gapIndexes, func(index int) bool { return !bytes.Equal(computeProof(index, logged), restored) })
@@ -94,7 +101,7 @@ func (l *Log) planInsertion(
 }
 
 func containsAttestations(records, encoded []byte) bool {
-	for attestation := range slices.Chunk(encoded, attestationSize) {
+	for attestation := range splitAttestations(encoded) {
 		if !bytes.Contains(records, attestation) {
 			return false
 		}
@@ -113,7 +120,12 @@ func (m *Machine) applyInsertion(batch *pebble.Batch, body []byte) ([]byte, erro
 	return nil, m.appendArchive(batch, rounds[0], segment.RecordAttestations, record)
 }
 
-func isInsertion(record []byte) bool { return len(record)%attestationSize == insertionHeaderSize }
+func isInsertion(record []byte) bool {
+	if len(record) < insertionHeaderSize || record[0]&batchFlag != 0 {
+		return false
+	}
+	return record[0]&batchInsertionFlag != 0 || len(record)%attestationSize == insertionHeaderSize
+}
 
 // joinAttestationRecords returns the first of each keyper's encoded attestations in one round's records, which it reorders.
 func joinAttestationRecords(records [][]byte) []byte {
@@ -123,7 +135,7 @@ func joinAttestationRecords(records [][]byte) []byte {
 		}
 		headers, inserted := cutItems[insertionHeader](record, 1)
 		targetIndex := index
-		if len(dropRepeatedKeypers(slices.Concat(records[:index]...)))/attestationSize < int(headers[0].Threshold) {
+		if len(decodeAttestations(dropRepeatedKeypers(slices.Concat(records[:index]...)))) < int(headers[0].Threshold&^(batchInsertionFlag<<24)) {
 			targetIndex = int(min(uint32(index), headers[0].RecordIndex))
 		}
 		copy(records[targetIndex+1:], records[targetIndex:index])

@@ -86,7 +86,7 @@ func (*Machine) ListWrites(command []byte) (spans []replication.KeySpan) {
 			addKey(statekv.MakeIdentityKey(prefixTrader, identity))
 		}
 	case commandAttest:
-		for _, item := range decodeItems[RoundAttestation](body) {
+		for _, item := range decodeAttestCommand(body) {
 			addKey(statekv.MakeRoundKey(migrate.PrefixAttestations, item.Round))
 		}
 	case commandAdvance:

@@ -63,10 +63,9 @@ const (
 )
 
 const (
-	hashSize        = len(network.Hash{})
-	pointSize       = len(bid.Point{})
-	minSealedSize   = bid.MaxSealedSize - bid.MaxPayloadSize + 256
-	attestationSize = 2 + 8 + len(network.Signature{})
+	hashSize      = len(network.Hash{})
+	pointSize     = len(bid.Point{})
+	minSealedSize = bid.MaxSealedSize - bid.MaxPayloadSize + 256
 )
 
 // ErrExpired marks a round whose bids are past their retention.

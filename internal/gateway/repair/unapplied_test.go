@@ -55,8 +55,12 @@ func (g loggingGroup) FetchUnappliedCommands(context.Context) ([][]byte, error) 
 
 // addAttestation returns the offset and the size of the new record.
 func (g *testGroup) addAttestation(round network.Round, keyper network.KeyperIndex) (offset, size int) {
+	return g.addBatchAttestation(round, keyper, "")
+}
+
+func (g *testGroup) addBatchAttestation(round network.Round, keyper network.KeyperIndex, batch network.BatchWitness) (offset, size int) {
 	offset = int(g.Leader.History.GetExtent(archiveID).Size)
-	attestation := bidlog.RoundAttestation{Round: round, Attestation: network.Attestation{Keyper: keyper, Signature: network.Signature{63: 1}}}
+	attestation := bidlog.RoundAttestation{Round: round, Attestation: network.Attestation{Keyper: keyper, Signature: network.Signature{63: 1}, Batch: batch}}
 	require.NoError(g.t, g.Leader.AddAttestations(g.t.Context(), []bidlog.RoundAttestation{attestation}))
 	return offset, int(g.Leader.History.GetExtent(archiveID).Size) - offset
 }
@@ -65,6 +69,12 @@ func (g *testGroup) addAttestation(round network.Round, keyper network.KeyperInd
 // which the older survivor has not applied. It returns the attestations of round 1 before and after that,
 // and whether the recovery must mark that round.
 func (g *testGroup) recoverAttestations(offset, size, threshold int, commands [][]byte) (expected, actual []network.Attestation, isMarked bool) {
+	expected, actual, marked := g.recoverRounds(offset, size, threshold, commands)
+	return expected, actual, marked.Contains(1)
+}
+
+// recoverRounds is recoverAttestations, but returns all rounds that the recovery must mark.
+func (g *testGroup) recoverRounds(offset, size, threshold int, commands [][]byte) (expected, actual []network.Attestation, marked roundset.Set) {
 	t := g.t
 	g.addMembers(1)
 	older, newest := g.members[0], g.members[1]
@@ -86,7 +96,7 @@ func (g *testGroup) recoverAttestations(offset, size, threshold int, commands []
 	after, err := newest.ReadAttestations(1, 1)
 	require.NoError(t, err)
 	newest.requireBidSets()
-	return before[0], after[0], plan.UnverifiedRounds.Contains(1)
+	return before[0], after[0], plan.UnverifiedRounds
 }
 
 // The newest survivor has lost only a round's first attestation, and does not know the older one's entry of it to be committed.
@@ -148,6 +158,26 @@ func TestProofWhoseSignersNoHashVerifiesIsMarked(t *testing.T) {
 	expected, actual, isMarked := recoverFromLongerGap(t, 0, 2)
 	require.ElementsMatch(t, expected, actual)
 	require.True(t, isMarked)
+}
+
+// The gap is that of recoverFromLongerGap, in a batch of rounds 1 to 3.
+func TestRecoveryOfABatchKeepsItsOrderOrMarksAllItsRounds(t *testing.T) {
+	const batch = "\x00\x03\x64\x02\x80\x01"
+	for threshold, unverified := range map[int]roundset.Set{2: roundset.New(1, 3), 3: nil} {
+		g := newTestGroup(t, 0)
+		g.ActiveFormat = bidlog.BatchFormat
+		g.addBatchAttestation(1, 0, batch)
+		g.addMembers(1)
+		offset, _ := g.addBatchAttestation(1, 1, batch)
+		g.addBatchAttestation(1, 2, batch)
+		commands := g.members[0].ListUnappliedCommands()
+		g.addBatchAttestation(4, 0, batch)
+		end, _ := g.addBatchAttestation(1, 3, batch)
+		expected, actual, marked := g.recoverRounds(offset, end-offset, threshold, commands)
+		require.Equal(t, unverified, marked)
+		require.ElementsMatch(t, expected, actual)
+		require.True(t, unverified != nil || slices.Equal(expected, actual))
+	}
 }
 
 // A later attestation lies between two gaps, of which the first held the repeated one.

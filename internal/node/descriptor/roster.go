@@ -20,7 +20,10 @@ func DeriveRoster(chain *network.Chain, removed []string, added []Descriptor, th
 			return nil, fmt.Errorf("roster version %d has no node named %q", current.Version, name)
 		}
 	}
-	next := &network.Roster{Version: current.Version + 1, Previous: current.ComputeHash(), Threshold: current.Threshold, Exchange: current.Exchange}
+	next := &network.Roster{
+		Version: current.Version + 1, Previous: current.ComputeHash(),
+		Threshold: current.Threshold, Exchange: current.Exchange, ProofVersion: current.ProofVersion,
+	}
 	for _, market := range current.Markets {
 		market.Gateways = nil
 		next.Markets = append(next.Markets, market)
@@ -65,6 +68,24 @@ func DeriveRetirement(chain *network.Chain, name string) (*network.Roster, error
 		next.Markets = slices.Delete(next.Markets, index, index+1)
 	default:
 		next.Markets[index].Retiring = true
+	}
+	return &next, chain.CheckSuccessor(&next)
+}
+
+// DeriveProofVersion returns the checked successor of the chain's latest roster that selects version, which is 1 or 2.
+func DeriveProofVersion(chain *network.Chain, version uint32) (*network.Roster, error) {
+	current := chain.GetLatestRoster()
+	next := *current
+	next.Version, next.Previous = current.Version+1, current.ComputeHash()
+	switch version {
+	case max(current.ProofVersion, 1):
+		return nil, fmt.Errorf("roster version %d already has proof version %d", current.Version, version)
+	case 1:
+		next.ProofVersion = 0
+	case network.BatchedProofVersion:
+		next.ProofVersion = version
+	default:
+		return nil, fmt.Errorf("proof version is %d, expected 1 or %d", version, network.BatchedProofVersion)
 	}
 	return &next, chain.CheckSuccessor(&next)
 }

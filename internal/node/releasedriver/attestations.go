@@ -31,7 +31,7 @@ type attestationReceiver struct {
 func (r *attestationReceiver) HandleAttestations(handler AttestationHandler) { r.handler = handler }
 
 // FetchAttestations asks keyper for its attestations of count rounds from first.
-// The result is unverified and lacks the rounds that the keyper has not attested.
+// The result is unverified and lacks the rounds that the keyper has not attested. It has that of a batch under its first round.
 func (r *attestationReceiver) FetchAttestations(
 	ctx context.Context,
 	keyper network.Identity,
@@ -76,8 +76,11 @@ func (r *attestationReceiver) receiveAttestations(from network.Identity, payload
 		first := network.Round(items[0].Round)
 		var run []network.Attestation
 		for ; len(items) > 0 && network.Round(items[0].Round) == first+network.Round(len(run)); items = items[1:] {
-			run = append(run, reader.ReadAttestation(items[0].Attestation))
-			r.reports.addArrival(network.Round(items[0].Round), from, ArrivalAttestation)
+			attestation := reader.ReadAttestation(items[0].Attestation)
+			run = append(run, attestation)
+			for offset := range attestation.Batch.GetRoundCount() {
+				r.reports.addArrival(network.Round(items[0].Round)+network.Round(offset), from, ArrivalAttestation)
+			}
 		}
 		if reader.Err != nil || r.calls.genesis.CheckRound(first) != nil {
 			r.calls.metrics.malformedMessages.Inc()

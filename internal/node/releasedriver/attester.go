@@ -2,10 +2,14 @@ package releasedriver
 
 import (
 	"crypto/ed25519"
+	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -16,19 +20,47 @@ type attester struct {
 	key    ed25519.PrivateKey
 	series *releaseseries.Series
 	store  *store
+	period time.Duration
 }
 
-// findOwnIndex returns the node's index in the committee of round.
-func (a *attester) findOwnIndex(round network.Round) (index network.KeyperIndex, isMember bool, err error) {
+// duty is what the node attests together with one round.
+type duty struct {
+	// batch is empty unless isMember.
+	batch    roundset.Range
+	keyper   network.KeyperIndex
+	isMember bool
+}
+
+// findDuty fails while the entry of round is being fetched again.
+func (a *attester) findDuty(round network.Round) (duty, error) {
 	if a.key == nil {
-		return 0, false, nil
+		return duty{}, nil
 	}
 	entry, err := a.series.GetEntry(round)
 	if err != nil {
-		return 0, false, err
+		return duty{}, err
 	}
-	position, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, network.GetIdentity(a.key))
-	return network.KeyperIndex(position), isMember, nil
+	index, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, network.GetIdentity(a.key))
+	if !isMember {
+		return duty{}, nil
+	}
+	first, last := entry.GetBatch(round, a.series.BatchSize)
+	return duty{roundset.Range{First: first, Last: last}, network.KeyperIndex(index), true}, nil
+}
+
+// selectCompleteBatches returns the batches that contain one of rounds and whose releases are all synced.
+func (a *attester) selectCompleteBatches(rounds roundset.Set) (complete roundset.Set) {
+	durable := a.store.getDurable()
+	for _, span := range rounds {
+		for round := span.First; round <= span.Last; round++ {
+			own, _ := a.findDuty(round) // Without the entry, the gateways pull the attestation later.
+			if batch := roundset.New(own.batch.First, own.batch.Last); own.isMember && len(batch.Subtract(durable)) == 0 {
+				complete = complete.Union(batch)
+			}
+			round = max(round, own.batch.Last)
+		}
+	}
+	return complete
 }
 
 func (a *attester) encodeAttestations(first network.Round, count int) ([]byte, error) {
@@ -39,29 +71,48 @@ func (a *attester) encodeAttestations(first network.Round, count int) ([]byte, e
 	return proto.Marshal(&peerpb.AttestationBatch{Attestations: attestations})
 }
 
-// listAttestations reads from the round log, which returns only synced records.
+// listAttestations returns those of the batches that overlap count rounds from first, each under its first round.
+// It reads from the round log, which returns only synced records.
 func (a *attester) listAttestations(first network.Round, count int) (attestations []*peerpb.RoundAttestation, err error) {
-	records, err := a.store.rounds.ReadRange(first, count)
+	last := first + network.Round(count) - 1
+	// A round whose entry is being fetched again is left to a later request.
+	if own, _ := a.findDuty(first); own.isMember {
+		first = own.batch.First
+	}
+	if own, _ := a.findDuty(last); own.isMember {
+		last = own.batch.Last
+	}
+	records, err := a.store.rounds.ReadRange(first, int(last-first+1))
 	if err != nil {
 		return nil, err
 	}
-	for _, record := range records {
-		// A round whose entry is being fetched again is left to a later request.
+	for index, record := range records {
 		round := record.Release.Round
-		index, isMember, _ := a.findOwnIndex(round)
-		if !isMember {
+		own, _ := a.findDuty(round)
+		end := index + int(own.batch.Last-round) + 1
+		if !own.isMember || own.batch.First != round || end > len(records) || records[end-1].Release.Round != own.batch.Last {
 			continue
 		}
-		attestation := network.Attestation{Keyper: index, HeldAtMillis: record.HeldAtMillis, Signature: record.Attestation}
-		if record.Attestation == (network.Signature{}) {
-			heldAtMillis := a.store.findTimestamp(round)
-			if heldAtMillis == 0 {
-				continue
-			}
-			attestation = network.Attest(a.key, index, a.series.AttestationID, &record.Release, heldAtMillis)
+		if attestation, hasTimes := a.attestRecords(own.keyper, records[index:end]); hasTimes {
+			attestations = append(attestations, &peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)})
 		}
-		item := &peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)}
-		attestations = append(attestations, item)
 	}
 	return attestations, nil
+}
+
+// attestRecords returns the attestation of one batch. The signature of several rounds is not saved: their saved times determine it.
+func (a *attester) attestRecords(keyper network.KeyperIndex, records []roundlog.Record) (_ network.Attestation, hasTimes bool) {
+	if record := records[0]; len(records) == 1 && record.Attestation != (network.Signature{}) {
+		return network.Attestation{Keyper: keyper, HeldAtMillis: record.HeldAtMillis, Signature: record.Attestation}, true
+	}
+	releases, times := make([]network.Release, len(records)), make([]uint64, len(records))
+	for index, record := range records {
+		if releases[index], times[index] = record.Release, record.HeldAtMillis; times[index] == 0 {
+			times[index] = a.store.findTimestamp(record.Release.Round)
+		}
+	}
+	if slices.Contains(times, 0) {
+		return network.Attestation{}, false
+	}
+	return network.NewReleaseBatch(releases).Attest(a.key, keyper, a.series.AttestationID, a.period, times), true
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +26,8 @@ import (
 // It is retired once the default market has its attestation of each of its rounds.
 
 const (
-	// MaxHandoverCount attestations fit into a public request.
-	MaxHandoverCount        = 32
+	// MaxHandoverCount releases make a batch, and as many attestations fit into a public request.
+	MaxHandoverCount        = network.MaxBatchRounds
 	handoverRetryDelay      = 200 * time.Millisecond
 	handoverTimeout         = 5 * time.Second
 	maxHandoverResponseSize = 1 << 20
@@ -111,16 +112,24 @@ func (h *handover) attestReleases(response *peerpb.HandOverAttestationsResponse)
 	}
 	// The registry's clocks are out of reach. The later of two others precedes the release only if both are slow.
 	heldAtMillis := max(uint64(h.config.Now().UnixMilli()), response.GetTimeMs()) + 1
-	for _, release := range releases {
-		saved, err := h.attester.listAttestations(release.Round, 1)
+	for len(releases) > 0 {
+		first, last := entry.GetBatch(releases[0].Round, h.attester.series.BatchSize)
+		count := int(last-first) + 1
+		for offset := range count {
+			if expected := first + network.Round(offset); offset >= len(releases) || releases[offset].Round != expected {
+				return nil, fmt.Errorf("the gateway has omitted round %d of the batch of rounds %d to %d", expected, first, last)
+			}
+		}
+		saved, err := h.attester.listAttestations(first, 1)
 		if err != nil {
 			return nil, err
 		}
 		if len(saved) == 0 {
-			attestation := network.Attest(h.attester.key, network.KeyperIndex(index), chain.ID, &release, heldAtMillis)
-			saved = append(saved, &peerpb.RoundAttestation{Round: uint64(release.Round), Attestation: convert.EncodeAttestation(attestation)})
+			times := slices.Repeat([]uint64{heldAtMillis}, count)
+			attestation := network.NewReleaseBatch(releases[:count]).Attest(h.attester.key, network.KeyperIndex(index), chain.ID, h.attester.period, times)
+			saved = append(saved, &peerpb.RoundAttestation{Round: uint64(first), Attestation: convert.EncodeAttestation(attestation)})
 		}
-		attestations = append(attestations, saved...)
+		attestations, releases = append(attestations, saved...), releases[count:]
 	}
 	return attestations, nil
 }

@@ -110,7 +110,7 @@ func New(config Config) (*Releaser, error) {
 	r.attestationReceiver = attestationReceiver{calls: r.calls, reports: &r.reports}
 	r.writer = &writer{
 		store: releases, log: config.Log, metrics: r.metrics, getReleasedThrough: r.GetReleasedThrough, getCommitDelay: config.GetCommitDelay,
-		attester: &attester{key: config.AttestationKey, series: series, store: releases},
+		attester: &attester{key: config.AttestationKey, series: series, store: releases, period: config.Chain.Genesis.GetPeriod()},
 	}
 	if config.Role == network.RoleKeyper {
 		r.registerAttestations()

@@ -75,7 +75,7 @@ func (w *writer) saveRecords(waitsForTimestamp bool) error {
 		if record.HeldAtMillis == 0 && waitsForTimestamp {
 			continue
 		}
-		keyper, isMember, err := w.attester.findOwnIndex(record.Release.Round)
+		own, err := w.attester.findDuty(record.Release.Round)
 		if err != nil {
 			// The entry has left the cache and is being fetched again. The release
 			// stays in memory until the next pass, so that its attestation is saved with it.
@@ -83,13 +83,15 @@ func (w *writer) saveRecords(waitsForTimestamp bool) error {
 			continue
 		}
 		switch {
-		case !isMember:
+		case !own.isMember:
 		case record.HeldAtMillis == 0:
 			unattested = append(unattested, record.Release.Round)
+		case own.batch.Count() > 1:
+			attested = append(attested, record.Release.Round)
 		default:
 			record.Attestation = network.Attest(
 				w.attester.key,
-				keyper,
+				own.keyper,
 				w.attester.series.AttestationID,
 				&record.Release,
 				record.HeldAtMillis,
@@ -125,7 +127,7 @@ func (w *writer) saveRecords(waitsForTimestamp bool) error {
 	w.unattested = w.unattested.Union(roundset.CollectRounds(unattested))
 	w.metrics.savedReleases.Add(float64(len(records)))
 	w.metrics.savedAttestations.Add(float64(len(attested)))
-	w.sender.queueRounds(roundset.CollectRounds(attested))
+	w.sender.queueRounds(w.attester.selectCompleteBatches(roundset.CollectRounds(attested)))
 	return nil
 }
 
@@ -133,5 +135,5 @@ func (w *writer) saveRecords(waitsForTimestamp bool) error {
 func (w *writer) queueLateAttestations() {
 	ready := w.store.pinTimestamp(w.unattested)
 	w.unattested = w.unattested.Subtract(ready)
-	w.sender.queueRounds(ready)
+	w.sender.queueRounds(w.attester.selectCompleteBatches(ready))
 }

@@ -44,6 +44,8 @@ type Series struct {
 	// AttestationID is the first value that an attestation signs.
 	AttestationID network.Hash
 	IsLocks       bool
+	// BatchSize is the argument of network.ScheduleEntry.GetBatch. It is 0 for locks, which are attested singly.
+	BatchSize int
 }
 
 // GetUnit returns the word that precedes a number of the series in a message.
@@ -58,7 +60,7 @@ func (s *Series) GetUnit() string {
 func NewRounds(follower *registrysync.Follower) *Series {
 	chain := follower.GetChain()
 	return &Series{
-		Schedule: roundSchedule{follower}, Domain: threshold.NewRoundDomain(chain), AttestationID: chain.ID,
+		Schedule: roundSchedule{follower}, Domain: threshold.NewRoundDomain(chain), AttestationID: chain.ID, BatchSize: chain.Genesis.GetBatchSize(),
 		Kinds: Kinds{
 			transport.KindRelease, transport.KindFetchReleases, transport.KindRelayReleases,
 			transport.KindAttestations, transport.KindFetchAttestations, transport.KindCheckArchived,

@@ -1,11 +1,13 @@
 package checker
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -72,6 +74,36 @@ func (h *History) verifyRelease(assignment *Assignment, release network.Release)
 
 func (h *History) verifyAttestation(assignment *Assignment, release network.Release, attestation network.Attestation) bool {
 	message := hashFields("tuvalo/attestation/v1", h.NetworkID, release.Epoch, release.Round, release.Key, release.Signature, attestation.HeldAtMillis)
+	if attestation.Batch != "" {
+		message = h.computeBatchMessage(release, attestation)
+	}
 	return int(attestation.Keyper) < len(assignment.Keypers) &&
 		ed25519.Verify(assignment.Keypers[attestation.Keyper][:], message, attestation.Signature[:])
+}
+
+// computeBatchMessage returns nil for a witness that ends early.
+func (h *History) computeBatchMessage(release network.Release, attestation network.Attestation) []byte {
+	witness := bytes.NewBufferString(string(attestation.Batch))
+	index, _ := witness.ReadByte() // The witness is not empty.
+	count, countErr := witness.ReadByte()
+	period, err := binary.ReadUvarint(witness)
+	firstTime := attestation.HeldAtMillis
+	for later := byte(1); later < count && err == nil; later++ {
+		var deviation int64
+		if deviation, err = binary.ReadVarint(witness); later <= index {
+			firstTime -= period + uint64(deviation)
+		}
+	}
+	if countErr != nil || err != nil || index >= count {
+		return nil
+	}
+	times := []byte(attestation.Batch[1 : len(attestation.Batch)-witness.Len()])
+	node := hashFields("tuvalo/attested-release/v1", release.Epoch, release.Round, release.Key, release.Signature)
+	for sibling := range slices.Chunk(witness.Bytes(), sha256.Size) {
+		pair := [][]byte{node, sibling}
+		slices.SortFunc(pair, bytes.Compare)
+		parent := sha256.Sum256(slices.Concat([]byte{1}, pair[0], pair[1]))
+		node = parent[:]
+	}
+	return hashFields("tuvalo/attestation-batch/v1", h.NetworkID, release.Round-network.Round(index), node, firstTime, uint64(len(times)), times)
 }

@@ -77,6 +77,9 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 	var steps sync.WaitGroup
 	steps.Go(func() { s.submitDistantBid(rand.New(rand.NewPCG(s.Seed, 1))) })
 	steps.Go(func() { s.runSession(rand.New(rand.NewPCG(s.Seed, 40))) })
+	if s.Seed >= firstBatchedSeed {
+		steps.Go(func() { s.activateBatchedProofs(rand.New(rand.NewPCG(s.Seed, 220))) })
+	}
 	for _, planned := range s.plan.steps {
 		steps.Go(func() {
 			if time.Sleep(planned.offset); planned.waitsForEvent {

@@ -24,6 +24,9 @@ const (
 
 const namedMarket = "second"
 
+// The runs from firstBatchedSeed on select proof version 2. They have a period that gives batches, and short epochs.
+const firstBatchedSeed = 1_000_000
+
 // plan is what a seed fixes before the run. A step selects its targets when it starts, so that it can find a leader.
 type plan struct {
 	scenario scenario.Scenario
@@ -70,6 +73,9 @@ func drawPlan(seed uint64) *plan {
 				LeadTime: node.Duration{Duration: drawElement(random, 0, 300*time.Millisecond)},
 			},
 		},
+	}
+	if seed >= firstBatchedSeed {
+		p.scenario.Network.Period.Duration, p.scenario.Network.EpochDuration.Duration = 500*time.Millisecond, 10*time.Second
 	}
 	random.IntN(2) // Without this draw, every recorded seed would have another plan.
 	p.ignoresUnreachable = random.IntN(3) == 0

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -52,15 +53,33 @@ func (s *simulation) changeRoster(change func(context.Context, *client.Client) e
 	}))
 }
 
-// commitRoster repeats the approvals until the roster is committed, since a recovery may lose a pending proposal.
 func (s *simulation) commitRoster(ctx context.Context, connection *client.Client, removedNames []string, added machines) error {
 	descriptors := convert.Map(added, func(member *machine) descriptor.Descriptor { return member.Descriptor })
 	roster, err := descriptor.DeriveRoster(s.chain, removedNames, descriptors, 0)
 	if err != nil {
 		return err
 	}
+	s.printEvent("operator: propose roster %d, which adds %s and removes %s", roster.Version, added, removedNames)
+	return s.approveRoster(ctx, connection, roster)
+}
+
+// activateBatchedProofs selects proof version 2 early enough for it to take effect during the faults.
+func (s *simulation) activateBatchedProofs(random *rand.Rand) {
+	time.Sleep(drawDuration(random, 10*time.Millisecond, 10*time.Second))
+	s.changeRoster(func(ctx context.Context, connection *client.Client) error {
+		roster, err := descriptor.DeriveProofVersion(s.chain, network.BatchedProofVersion)
+		if err != nil {
+			return err
+		}
+		s.printEvent("operator: propose roster %d, which has proof version %d", roster.Version, roster.ProofVersion)
+		return s.approveRoster(ctx, connection, roster)
+	})
+}
+
+// approveRoster repeats the approvals until the roster is committed, since a recovery may lose a pending proposal.
+func (s *simulation) approveRoster(ctx context.Context, connection *client.Client, roster *network.Roster) error {
 	var keys []ed25519.PrivateKey
-	if added[0].Role == network.RoleGateway {
+	if _, needsExchange := s.chain.GetLatestRoster().GetRequiredApprovals(roster); needsExchange {
 		keys = append(keys, s.cluster.exchangeKey)
 	}
 	for _, member := range s.cluster.machines {
@@ -68,7 +87,6 @@ func (s *simulation) commitRoster(ctx context.Context, connection *client.Client
 			keys = append(keys, member.key)
 		}
 	}
-	s.printEvent("operator: propose roster %d, which adds %s and removes %s", roster.Version, added, removedNames)
 	return retryUntilDone(ctx, func() error {
 		failures := []error{fmt.Errorf("roster %d is not committed", roster.Version)}
 		for _, key := range keys {

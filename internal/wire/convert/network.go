@@ -89,6 +89,7 @@ func EncodeRoster(roster network.Roster) *tuvalov1.Roster {
 		Keypers: Map(roster.Keypers, encodeMember), Registries: Map(roster.Registries, encodeMember), Gateways: Map(roster.Gateways, encodeMember),
 		Markets: Map(roster.Markets, encodeMarket),
 	}
+	message.ProofVersion = roster.ProofVersion
 	if roster.Exchange != (network.Identity{}) {
 		message.Exchange = roster.Exchange[:]
 	}
@@ -98,14 +99,15 @@ func EncodeRoster(roster network.Roster) *tuvalov1.Roster {
 // ReadRoster decodes a roster.
 func (r *Reader) ReadRoster(message *tuvalov1.Roster) network.Roster {
 	return network.Roster{
-		Version:    message.GetVersion(),
-		Previous:   ReadFixed[network.Hash](r, "roster previous", message.GetPrevious()),
-		Threshold:  int(r.readIndex("roster threshold", message.GetThreshold())),
-		Keypers:    Map(message.GetKeypers(), r.readMember),
-		Registries: Map(message.GetRegistries(), r.readMember),
-		Gateways:   Map(message.GetGateways(), r.readMember),
-		Exchange:   readOptional[network.Identity](r, "roster exchange", message.GetExchange()),
-		Markets:    Map(message.GetMarkets(), r.readMarket),
+		Version:      message.GetVersion(),
+		Previous:     ReadFixed[network.Hash](r, "roster previous", message.GetPrevious()),
+		Threshold:    int(r.readIndex("roster threshold", message.GetThreshold())),
+		Keypers:      Map(message.GetKeypers(), r.readMember),
+		Registries:   Map(message.GetRegistries(), r.readMember),
+		Gateways:     Map(message.GetGateways(), r.readMember),
+		Exchange:     readOptional[network.Identity](r, "roster exchange", message.GetExchange()),
+		ProofVersion: message.GetProofVersion(),
+		Markets:      Map(message.GetMarkets(), r.readMarket),
 	}
 }
 
@@ -201,7 +203,7 @@ func (r *Reader) ReadRelease(message *tuvalov1.Release) network.Release {
 
 // EncodeAttestation converts an attestation.
 func EncodeAttestation(attestation network.Attestation) *tuvalov1.Attestation {
-	return &tuvalov1.Attestation{Keyper: uint32(attestation.Keyper), HeldAtMs: attestation.HeldAtMillis, Signature: attestation.Signature[:]}
+	return &tuvalov1.Attestation{Keyper: uint32(attestation.Keyper), HeldAtMs: attestation.HeldAtMillis, Signature: attestation.Signature[:], Batch: []byte(attestation.Batch)}
 }
 
 // ReadAttestation decodes an attestation.
@@ -210,5 +212,6 @@ func (r *Reader) ReadAttestation(message *tuvalov1.Attestation) network.Attestat
 		Keyper:       network.KeyperIndex(r.readIndex("attestation keyper", message.GetKeyper())),
 		HeldAtMillis: message.GetHeldAtMs(),
 		Signature:    ReadFixed[network.Signature](r, "attestation signature", message.GetSignature()),
+		Batch:        network.BatchWitness(message.GetBatch()),
 	}
 }

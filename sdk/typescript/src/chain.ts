@@ -146,7 +146,8 @@ export class Chain {
     const hash = computeRosterHash(next);
     const digest = this.startDigest("tuvalo/roster-approval/v1").addFixed(hash).sum();
     const changesGateways = !haveSameMarkets(current, next);
-    const keepsTheRest = current.threshold === next.threshold && haveSameMembers(current, next, "keypers") && haveSameMembers(current, next, "registries");
+    const keepsParameters = current.threshold === next.threshold && current.proofVersion === next.proofVersion;
+    const keepsTheRest = keepsParameters && haveSameMembers(current, next, "keypers") && haveSameMembers(current, next, "registries");
     const getExchange = (roster: Roster) => (isZero(roster.exchange) ? this.genesis.exchange : roster.exchange);
     const replacesExchange = isZero(current.exchange) !== isZero(next.exchange) || !equalBytes(getExchange(current), getExchange(next));
     const isFormerKey = this.#versions.slice(0, version + 1).some(({ roster }) => equalBytes(getExchange(roster), getExchange(next)));

@@ -45,9 +45,10 @@ export function computeRosterHash(roster: Roster): Bytes {
   for (const role of ROLES) {
     addMembers(digest, roster[role]);
   }
-  const hasMarkets = roster.markets.length > 0;
-  if (hasMarkets || !isZero(roster.exchange)) digest.addFixed(fillAbsent(roster.exchange, IDENTITY_SIZE), IDENTITY_SIZE);
-  if (hasMarkets) addMarkets(digest, roster.markets);
+  const listsMarkets = roster.markets.length > 0 || roster.proofVersion !== 0;
+  if (listsMarkets || !isZero(roster.exchange)) digest.addFixed(fillAbsent(roster.exchange, IDENTITY_SIZE), IDENTITY_SIZE);
+  if (listsMarkets) addMarkets(digest, roster.markets);
+  if (roster.proofVersion !== 0) digest.addUint64(roster.proofVersion);
   return digest.sum();
 }
 
@@ -78,6 +79,7 @@ export function validateRoster(roster: Roster): void {
   const fail = (problem: string) => new VerificationError(`roster version ${roster.version}: ${problem}`);
   const marketProblem = findMarketProblem(roster);
   if (marketProblem) throw fail(marketProblem);
+  if (roster.proofVersion !== 0 && roster.proofVersion !== 2) throw fail(`proof_version is ${roster.proofVersion}, expected 2 or none`);
   const owners = new Map<string, string>();
   for (const role of ROLES) {
     const members = roster[role];

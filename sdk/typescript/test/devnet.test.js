@@ -153,16 +153,19 @@ test("bids and a stream survive the pause and then the death of the gateway in u
   for (const { round, bidId } of receipts) assert.equal((await devnet.openRound(round)).get(bidId)?.payload, "6f6b");
 });
 
-test("a client with only the genesis follows a change of the gateways and of the root key", { timeout: 180_000 }, async (context) => {
+test("a client with only the genesis follows a change of the gateways, the proof version and the root key", { timeout: 180_000 }, async (context) => {
   const changed = await startDevnet({ gatewayCount: 2 });
   context.after(() => changed.stop());
   await changed.runAsExchange("committee", "propose", "--remove", changed.gateways[1].name);
+  for (const { name } of changed.keypers.slice(0, 3)) {
+    await changed.runTuvalo(`committee propose --proof-version 2 --key nodes/${name}/keys`);
+  }
   const { stdout: nextRoot } = await runCommand(BINARY, ["key", "generate", join(changed.directory, "next.key")]);
   await changed.runAsExchange("credential", "rotate-root", nextRoot.trim());
   const [fresh, key] = [new sdk.Client(changed.networkFile), await sdk.TraderKey.fromPem(changed.traderPem)];
   const receipt = await waitUntil("a receipt names the new roster", async () => {
     const candidate = await fresh.submit(await fresh.seal(key, await fresh.findRoundAfter(600, options), "1", options), options);
-    return candidate.rosterVersion === 2 && candidate;
+    return candidate.rosterVersion === 3 && candidate;
   });
   await new sdk.Client(changed.networkFile).verifyReceipt(receipt, options);
 });

@@ -1,0 +1,30 @@
+package registry
+
+import (
+	"fmt"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// proofVersionFormat is the first format whose rosters can have a proof version.
+const proofVersionFormat = 5
+
+// checkProofVersion refuses a proof version while a node is known to be unable to verify that roster.
+// An older node that is down has to be upgraded before it can follow the network again.
+func (s *server) checkProofVersion(current, next *network.Roster) error {
+	if next.ProofVersion == 0 || current.ProofVersion != 0 {
+		return nil
+	}
+	if format := s.group.GetActiveFormat(); format < proofVersionFormat {
+		return fmt.Errorf("proof version %d needs every registry node upgraded: the format is %d, expected %d", next.ProofVersion, format, proofVersionFormat)
+	}
+	for _, role := range network.Roles {
+		for _, member := range current.ListAllMembers(role) {
+			if registrysync.IsOutdatedPeer(s.runtime.Mesh, member.Identity) {
+				return fmt.Errorf("proof version %d needs every node upgraded, but %s runs an older version", next.ProofVersion, member.Name)
+			}
+		}
+	}
+	return nil
+}
