@@ -299,6 +299,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A fast clock caused false warnings of overdue rounds](bugs/false-overdue-warnings.md)
 - [Refusals named a false cause](bugs/false-refusal-causes.md)
 - [A fast local clock selected the wrong round and ended waits early](bugs/fast-client-clock.md)
+- [A restarted gateway's fast clock made clients withhold timely bids](bugs/fast-gateway-clock-withholds-bids.md)
 - [Nodes learned a roster 3.4 s late if its first announcer lost power](bugs/fetch-from-the-first-announcer.md)
 - [The first named market was accepted while old keypers served](bugs/first-market-with-old-keypers.md)
 - [Round 1 was never anchored](bugs/first-round-unanchored.md)

@@ -124,6 +124,7 @@ func New(config Config) (*Follower, error) {
 	config.Public.Handle(tuvalov1connect.NewScheduleServiceHandler(scheduleService{f}, node.HandlerOptions))
 	config.Public.Handle(peerpbconnect.NewRetirementServiceHandler(retirementService{f}, node.HandlerOptions))
 	config.Go("retirement check", f.runRetirementCheck)
+	config.Go("trigger delay", f.triggers.runDelayCorrection)
 	config.Go("schedule fetch", f.runFetch)
 	config.Go("confirmed marks", f.marks.run)
 	config.Go("schedule comparison", f.runComparison)

@@ -1,6 +1,7 @@
 package registrysync
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -39,11 +41,31 @@ func (t *triggers) estimateDelay(round network.Round) time.Duration {
 	return min(max(config.Now().Sub(config.Chain.Genesis.GetTriggerTime(round)), 0), period+relayAfter)
 }
 
+// runDelayCorrection lowers an estimate that may come from a fast wall clock to what the registry's clocks allow.
+// Clients would otherwise take the next rounds for due, and withhold their bids.
+func (t *triggers) runDelayCorrection(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-t.delayed:
+		}
+		estimated := t.latest.Load()
+		if bound, ok := t.follower.QueryClocks(ctx).GetUpperBound(); ok {
+			corrected := *estimated
+			corrected.delay = min(estimated.delay, max(bound.Sub(t.follower.config.Chain.Genesis.GetTriggerTime(estimated.trigger.GetRound())), 0))
+			t.latest.CompareAndSwap(estimated, &corrected)
+		}
+	}
+}
+
 // triggers receives ticks and relays triggers. It never touches the disk.
 type triggers struct {
 	follower *Follower
 	latest   atomic.Pointer[receivedTrigger]
 	lateness prometheus.Histogram
+	// delayed is signalled after a trigger whose estimated delay exceeds relayAfter.
+	delayed chan struct{}
 
 	mutex   sync.Mutex
 	tracker *trigger.Tracker
@@ -52,7 +74,7 @@ type triggers struct {
 }
 
 func newTriggers(f *Follower) *triggers {
-	t := &triggers{follower: f, tracker: trigger.NewTracker(f.GetChain()), heardAt: map[network.Identity]time.Time{}}
+	t := &triggers{follower: f, tracker: trigger.NewTracker(f.GetChain()), heardAt: map[network.Identity]time.Time{}, delayed: make(chan struct{}, 1)}
 	t.latest.Store(&receivedTrigger{})
 	f.config.Mesh.Handle(transport.KindTicks, t.handleTicks)
 
@@ -120,7 +142,10 @@ func (t *triggers) update(change func() (advanced bool)) {
 	advanced := change()
 	latest := t.tracker.GetTrigger()
 	if advanced {
-		t.latest.Store(&receivedTrigger{latest, time.Now(), t.estimateDelay(latest.GetRound())})
+		delay := t.estimateDelay(latest.GetRound())
+		if t.latest.Store(&receivedTrigger{latest, time.Now(), delay}); delay > relayAfter {
+			wakeup.Signal(t.delayed)
+		}
 	}
 	t.mutex.Unlock()
 	if !advanced {
