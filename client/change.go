@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 )
 
-// ErrUnknownOutcome marks a failed change of traders, an auction, the cutoff margin, a credential or the roster that may have
+// ErrUnknownOutcome matches an *UnknownOutcomeError. It also marks a failed change of traders, an auction, the cutoff margin, a credential or the roster that may have
 // taken effect, wholly or in part, or may still do so. Repeating the call is safe. After any other error nothing has changed.
 var ErrUnknownOutcome = errors.New("the outcome is unknown")
 

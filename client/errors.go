@@ -159,6 +159,9 @@ func (e *UnknownOutcomeError) Error() string {
 }
 func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }
 
+// Is matches ErrUnknownOutcome, so that one check serves for bids and for changes.
+func (e *UnknownOutcomeError) Is(target error) bool { return target == ErrUnknownOutcome }
+
 // markInvalid wraps a verification failure in ErrInvalidAnswer and keeps nil.
 func markInvalid(err error) error {
 	if err == nil {

@@ -62,7 +62,10 @@ func (d *deployment) requireFailure(expected, format string, values ...any) {
 func (d *deployment) waitForStatus(pattern string) {
 	d.Helper()
 	wait.Until(d, func() error {
-		if output := d.runCommand("status --network network.json"); !regexp.MustCompile(pattern).Match(output) {
+		// The command fails while no node listens yet.
+		if output, err := d.tryCommand("", "status --network network.json"); err != nil {
+			return err
+		} else if !regexp.MustCompile(pattern).Match(output) {
 			return fmt.Errorf("status does not match %q:\n%s", pattern, output)
 		}
 		return nil
