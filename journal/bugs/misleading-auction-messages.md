@@ -5,7 +5,7 @@ A model that tested the auctions found these on real processes.
 | Case | Before | Now |
 |---|---|---|
 | `auction open` with a credential that lacks `read-bids` | It failed only at the opening, which can be 90 days ahead | It fails at once |
-| Auctions or consumers at gateways of wire level 4 | `HTTP 404 ... probably from a proxy`. The advice to upgrade needed `unimplemented`, which only the mocks sent | The advice of `bid list` |
+| Auctions or consumers at gateways of wire level 4 | `HTTP 404 ... probably from a proxy`. The advice to upgrade needed `unimplemented`, which only the mocks sent | The advice of `bid list`, in both SDKs |
 | The first `auction create` while a keyper had wire level 4 | `timeout`. The gateway knew the cause, but waited as long as its caller | The gateway answers after 5 s, and names the node |
 | `auction open` and `bid check` for a cancelled auction | `waiting for round N`, and then the result | Only the result |
 | `round audit --openers` with a correct opener | `this client has computed wrong pairing values; check its hardware`, with a count of 0 | No warning |

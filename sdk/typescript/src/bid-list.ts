@@ -2,7 +2,7 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Scope } from "./deadline.js";
 import type { TraderKey } from "./ed25519.js";
-import { getMessage, hasCause, HttpStatusError, TimeoutError, VerificationError } from "./errors.js";
+import { getMessage, TimeoutError, VerificationError } from "./errors.js";
 import type { ListBidsResponse } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Endpoint, NodePool } from "./nodes.js";
 import { decodeReceipt, type Receipt, verifyReceipt } from "./statements.js";
@@ -40,10 +40,7 @@ function listGaps(start: ListCursor, { expiredRound, incompleteRounds }: ListBid
 }
 
 function warnOfOverduePage(round: number, gateway: Endpoint, error: unknown): void {
-  // A gateway of wire level 4 answers an unknown procedure as a proxy would.
-  const isNotFound = hasCause(error, (cause) => cause instanceof HttpStatusError && cause.status === 404);
-  const advice = isNotFound ? "; the gateways may need an upgrade for this call" : "";
-  console.warn(`tuvalo: still waiting for the list of bids from round ${round}: ${gateway.name}: ${getMessage(error)}${advice}`);
+  console.warn(`tuvalo: still waiting for the list of bids from round ${round}: ${gateway.name}: ${getMessage(error)}`);
 }
 
 export async function fetchBidPage(nodes: NodePool, scope: Scope, trader: TraderKey, start: ListCursor, waitForClose: boolean): Promise<BidPage> {
