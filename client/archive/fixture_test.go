@@ -140,8 +140,10 @@ func (f *fixture) exportEntry(round network.Round, traders ...int) *entry {
 		BidSet: proof.SignBidSet(set, key, f.Chain.ID, version), Root: set.GetRoot(), GetBid: func(index int) (*bid.Sealed, error) { return bids[index], nil },
 	}
 	export.Root.Sign(key, f.Chain.ID, version)
-	times.Sign(key, f.Chain.ID, version, hashes)
-	export.Times = proof.TimeRanges{times}
+	if len(bids) > 0 {
+		times.Sign(key, f.Chain.ID, version, hashes)
+		export.Times = proof.TimeRanges{times}
+	}
 	exported := &entry{Kind: kindRound, Round: round}
 	require.NoError(f.t, exported.readExport(func(output io.Writer) error { return proof.ExportRound(output, export) }, func(index int) recordHeader {
 		return recordHeader{ReceivedAt: times.ReceivedAt[index], Key: keys[index]}
