@@ -70,6 +70,10 @@ func (e *Exchange) AcquireConsumer(ctx context.Context, name string, onStandby f
 				return nil, err
 			}
 		} else if previous == nil {
+			// A renewal without the lease changes nothing. It shows now, and not at the takeover, whether the credential is the owner's.
+			if _, err := lease.sendUpdate(ctx, e, &tuvalov1.UpdateConsumerRequest{}); err != nil && !errors.Is(err, ErrLeaseLost) {
+				return nil, err
+			}
 			onStandby()
 		}
 		if previous = consumer; !wakeup.Sleep(ctx, standbyPollInterval) {

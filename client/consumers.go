@@ -22,11 +22,18 @@ type Consumer struct {
 	NextRound network.Round `json:"next_round"`
 	// LagRoundCount is the number of opened rounds from NextRound on.
 	LagRoundCount uint64 `json:"lag_rounds"`
+	// Owner is the name of the credential that added the consumer at FirstRound. Only credentials with that name and the
+	// root key can move or remove it. A node's status has neither field.
+	Owner      string        `json:"owner,omitzero"`
+	FirstRound network.Round `json:"first_round,omitzero"`
 }
 
 // DecodeConsumer converts an element of a node's status.
 func DecodeConsumer(message *tuvalov1.Consumer) Consumer {
-	return Consumer{message.GetName(), network.Round(message.GetNextRound()), message.GetLagRoundCount()}
+	return Consumer{
+		Name: message.GetName(), NextRound: network.Round(message.GetNextRound()), LagRoundCount: message.GetLagRoundCount(),
+		Owner: message.GetOwner(), FirstRound: network.Round(message.GetFirstRound()),
+	}
 }
 
 // ListConsumers returns the market's consumers by name. Like every call about consumers, it needs ScopeReadBids.
@@ -38,7 +45,7 @@ func (e *Exchange) ListConsumers(ctx context.Context) ([]Consumer, error) {
 	return convert.Map(list.GetConsumers(), DecodeConsumer), nil
 }
 
-// AddConsumer registers name at the round first or, if that is 0, at the oldest retained one. A consumer that exists keeps its position.
+// AddConsumer registers name at the round first or, if that is 0, at the oldest retained one. A consumer that exists keeps its position and its owner.
 func (e *Exchange) AddConsumer(ctx context.Context, name string, first network.Round) (Consumer, error) {
 	if err := network.CheckConsumerName(name); err != nil {
 		return Consumer{}, err

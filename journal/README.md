@@ -265,6 +265,10 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A round stayed unanchored after two of its signers were wiped](bugs/anchor-search-without-copies.md)
 - [Any local user could run `admin recover` and `admin declare-lost`](bugs/any-local-user-can-discard-data.md)
 - [A removed keyper's attestations could be lost at its retirement](bugs/attestations-of-removed-keypers.md)
+- [Any reader could move or remove another's consumer](bugs/any-reader-moved-any-consumer.md)
+- [The largest payloads did not fit a cell of the CSV](bugs/archive-csv-cell-overflow.md)
+- [`archive verify` accepted an archive without one of its auctions](bugs/archive-without-an-auction.md)
+- [`archive run` did not resume after its first run, or wait at a takeover](bugs/archiver-did-not-resume.md)
 - [An auction that had lost bids opened without a warning](bugs/anchored-auction-hid-its-mark.md)
 - [An auction's command was refused although it took effect](bugs/auction-command-refused-but-recorded.md)
 - [Auction commands waited in vain, or blamed a proxy](bugs/misleading-auction-messages.md)

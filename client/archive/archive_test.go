@@ -312,6 +312,7 @@ func TestStoreURLsAreStrict(t *testing.T) {
 	for location, expected := range map[string]string{
 		"/srv/archive": "expected file:///", "file://archive": "expected file:///", "file:archive": "expected file:///", "s3:///prefix": "expected file:///",
 		"s3://key:secret@bucket": "has a user name", "s3://bucket?endpiont=x": `parameter "endpiont"`, "s3://bucket?endpoint=localhost:9000": "expected https://",
+		"s3://bucket?endpoint=https://key:secret@localhost/path": "has a user name",
 	} {
 		_, err := OpenStore(location)
 		require.ErrorContains(t, err, expected, location)

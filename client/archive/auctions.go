@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -224,4 +225,27 @@ func (f *storedFile) checkAuctions(body *io.SectionReader, entries []*entry, ind
 		return fmt.Errorf("its list of auctions is not the %d that the evidence shows", len(expected))
 	}
 	return err
+}
+
+// auctionLock identifies an audited auction that has opened.
+type auctionLock struct {
+	number uint64
+	name   string
+}
+
+// checkLocks uses that the network numbers its locks in the order of their opening rounds. All markets share those numbers,
+// so a gap shows nothing if there has been a second market.
+func checkLocks(chain *network.Chain, locks []auctionLock) error {
+	hasNamedMarket := len(chain.Genesis.Roster.Markets) > 0 ||
+		slices.ContainsFunc(chain.GetChangesAfter(0), func(change network.RosterChange) bool { return len(change.Roster.Markets) > 0 })
+	slices.SortFunc(locks, func(a, b auctionLock) int { return cmp.Compare(a.number, b.number) })
+	for index := 1; index < len(locks); index++ {
+		switch previous, next := locks[index-1], locks[index]; {
+		case next.number == previous.number:
+			return fmt.Errorf("the archive has auction %q twice", next.name)
+		case next.number > previous.number+1 && !hasNamedMarket:
+			return fmt.Errorf("the archive lacks %d auctions that opened between %q and %q", next.number-previous.number-1, previous.name, next.name)
+		}
+	}
+	return nil
 }

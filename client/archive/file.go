@@ -32,6 +32,8 @@ type storedFile struct {
 	// hash is that of the first line.
 	hash    network.Hash
 	content *io.SectionReader
+	// locks is set by an audit.
+	locks []auctionLock
 }
 
 // objectReader reads an object of a store, whose first bytes it has.

@@ -25,6 +25,9 @@ type Store interface {
 	ListNames(ctx context.Context, visit func(name string)) error
 }
 
+// errUserName replaces an error that would quote a URL with its password.
+var errUserName = errors.New("has a user name; give S3 credentials in the environment or in the AWS credentials file")
+
 // OpenStore returns the store at file:///DIRECTORY or s3://BUCKET/PREFIX?endpoint=URL&region=NAME. It does no I/O.
 func OpenStore(location string) (Store, error) {
 	const forms = "expected file:///ABSOLUTE/DIRECTORY or s3://BUCKET/PREFIX"
@@ -33,7 +36,7 @@ func OpenStore(location string) (Store, error) {
 	case err != nil:
 		return nil, fmt.Errorf("store URL: %w; %s", errors.Unwrap(err), forms) // The URL may hold a password.
 	case parsed.User != nil:
-		return nil, errors.New("store URL has a user name; give S3 credentials in the environment or in the AWS credentials file")
+		return nil, fmt.Errorf("store URL %w", errUserName)
 	case parsed.Scheme == "s3" && parsed.Host != "" && parsed.Fragment == "":
 		return openBucket(parsed)
 	case parsed.Scheme == "file" && parsed.Host == "" && filepath.IsAbs(parsed.Path) && parsed.RawQuery == "" && parsed.Fragment == "":

@@ -44,7 +44,9 @@ func openBucket(location *url.URL) (Store, error) {
 	}
 	text := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(text)
-	if err != nil || (endpoint.Scheme != "https" && endpoint.Scheme != "http") || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
+	if strings.Contains(text, "@") {
+		return nil, fmt.Errorf("S3 endpoint %w", errUserName)
+	} else if err != nil || (endpoint.Scheme != "https" && endpoint.Scheme != "http") || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("S3 endpoint is %.200q, expected https://HOST[:PORT] or http://HOST[:PORT]", text)
 	}
 	core, err := minio.NewCore(endpoint.Host, &minio.Options{

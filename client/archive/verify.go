@@ -45,7 +45,8 @@ type Report struct {
 }
 
 // Verify fails if a file is missing, truncated or changed, if the files leave out a round, if a round is not what its evidence
-// shows, or if a query would give another answer than an audit of the rounds. Only the head shows that the last files are missing.
+// shows, or if a query would give another answer than an audit of the rounds. In a network with one market, it also fails if an
+// auction is missing between two that it has audited. Only the head shows that the last files are missing.
 // So compare the report's LastRound with the round that the archive should have reached.
 func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Report, _ error) {
 	first, end, err := a.findFiles(ctx, options.Rounds)
@@ -64,6 +65,7 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 		return report, err
 	}
 	var unanchoredCount atomic.Uint64
+	var locks []auctionLock
 	err = pipeline.Run(ctx, verifyConcurrency, func(ctx context.Context, submit pipeline.SubmitFunc[*storedFile]) (err error) {
 		for sequence := first; sequence < end && err == nil; sequence++ {
 			err = submit(func() (*storedFile, error) { return a.verifyFile(ctx, sequence, options.SkipsBids, &unanchoredCount) })
@@ -79,9 +81,13 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 		report.FileCount, report.LastRound, report.LastFileHash = report.FileCount+1, file.LastRound, file.hash
 		report.BidCount += file.BidCount
 		report.AuctionCount += file.AuctionCount
+		locks = append(locks, file.locks...)
 		report.IncompleteRoundCount += uint64(len(file.IncompleteRounds))
 		return nil
 	})
+	if err == nil {
+		err = checkLocks(a.chain, locks)
+	}
 	if !options.SkipsBids {
 		report.UnanchoredRoundCount = new(unanchoredCount.Load())
 	}
@@ -144,6 +150,9 @@ func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids boo
 	for _, next := range entries {
 		if next.mayBeIncomplete && next.Kind == kindRound {
 			marked = append(marked, next.Round)
+		}
+		if next.Kind == kindAuction {
+			file.locks = append(file.locks, auctionLock{next.auction.LockNumber, next.auction.Name})
 		}
 	}
 	if !slices.Equal(marked, file.IncompleteRounds) {

@@ -19,7 +19,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -33,8 +32,6 @@ const (
 	// pendingRoundCount rounds wait for their proofs at once, unless their bids exceed maxPendingBytes.
 	pendingRoundCount = 32
 	maxPendingBytes   = 128 << 20
-
-	storeRetryInterval = 2 * time.Second
 )
 
 // WriterOptions configure a Writer. GetCredential and GetChain are required.
@@ -47,7 +44,7 @@ type WriterOptions struct {
 	Recipients []age.Recipient
 	// FileDuration is the longest time of rounds in one file.
 	FileDuration time.Duration
-	// OnStored is called once a file is durable. OnRetry is called when the store has failed, before the next attempt.
+	// OnStored is called once a file is durable. OnRetry is called, maybe concurrently, when the store has failed.
 	OnStored func(File)
 	OnRetry  func(error)
 
@@ -64,10 +61,11 @@ type Writer struct {
 	encoded *encodedFile
 }
 
-// Create starts an archive at the round first, in a store for which Open has returned ErrEmpty.
+// Create starts an archive at the round first, in a store for which Open has returned ErrEmpty. It does not retry, so that a
+// store that cannot be written gives an error.
 func Create(ctx context.Context, store Store, first network.Round, options WriterOptions) (*Writer, error) {
 	chain := options.GetChain()
-	w := &Writer{archive: Archive{store: store, chain: chain}, options: options}
+	w := &Writer{archive: Archive{store: NewRetryingStore(store, options.OnRetry), chain: chain}, options: options}
 	w.archive.origin = origin{FormatVersion: formatVersion, MarketID: chain.MarketID, StartRound: first, FanOut: cmp.Or(options.fanOut, maxFanOut)}
 	_, _ = rand.Read(w.archive.origin.ArchiveID[:]) // It never fails.
 	if err := w.checkRecipients(); err != nil {
@@ -79,10 +77,11 @@ func Create(ctx context.Context, store Store, first network.Round, options Write
 // NewWriter continues a, and brings its head up to date.
 func (a *Archive) NewWriter(ctx context.Context, options WriterOptions) (*Writer, error) {
 	w := &Writer{archive: *a, options: options}
-	if err := cmp.Or(w.checkRecipients(), a.checkNoLaterFile(ctx)); err != nil {
+	w.archive.store = NewRetryingStore(a.store, options.OnRetry)
+	if err := cmp.Or(w.checkRecipients(), w.archive.checkNoLaterFile(ctx)); err != nil {
 		return nil, err
 	}
-	return w, w.writeHead(ctx, a.store.Replace)
+	return w, w.writeHead(ctx, w.archive.store.Replace)
 }
 
 func (w *Writer) checkRecipients() error {
@@ -188,25 +187,12 @@ func (w *Writer) addRound(ctx context.Context, added roundEntries) error {
 	return w.Flush(ctx)
 }
 
-// Flush stores the rounds that are only in memory, if there are any. It retries until ctx ends, unless another writer has stored that file.
-func (w *Writer) Flush(ctx context.Context) error {
-	for w.builder != nil || w.encoded != nil {
-		err := w.storeFile(ctx)
-		if err == nil || errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		if ctx.Err() == nil && w.options.OnRetry != nil {
-			w.options.OnRetry(err)
-		}
-		if !wakeup.Sleep(ctx, storeRetryInterval) {
-			return errors.Join(context.Cause(ctx), err)
-		}
+// Flush stores the rounds that are only in memory, if there are any. It waits for the store until ctx ends, and fails if
+// another writer has stored that file. It can be repeated after any error.
+func (w *Writer) Flush(ctx context.Context) (err error) {
+	if w.builder == nil && w.encoded == nil {
+		return nil
 	}
-	return nil
-}
-
-// storeFile can be repeated after any error.
-func (w *Writer) storeFile(ctx context.Context) (err error) {
 	a := &w.archive
 	if w.encoded == nil {
 		a.signers = newSignerChecker(w.options.GetChain())

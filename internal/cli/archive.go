@@ -77,7 +77,7 @@ func loadIdentities(paths []string) (identities []age.Identity, _ error) {
 		}
 		parsed, err := age.ParseIdentities(file)
 		if file.Close(); err != nil {
-			return nil, fmt.Errorf("--identity %s: %w", path, err)
+			return nil, fmt.Errorf("--identity %s: %w; expected the unencrypted file that age-keygen writes, with a line AGE-SECRET-KEY-... and no spaces around it", path, err)
 		}
 		identities = append(identities, parsed...)
 	}

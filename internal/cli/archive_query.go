@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -104,11 +105,14 @@ func formatCells(genesis *network.Genesis, archived archive.Bid) []string {
 	}
 }
 
-// formatPayloadCell returns a string literal, whose quotation marks are part of the cell, or hexadecimal. So no payload becomes
-// a formula, a number or a date. The literal has no tab, line break or semicolon, at which some spreadsheets start another cell.
+// formatPayloadCell returns a string literal, whose quotation marks are part of the cell, hexadecimal or base64. So no payload
+// becomes a formula, a number or a date. The literal has no tab, line break or semicolon, at which some spreadsheets start another cell.
 func formatPayloadCell(payload []byte) string {
 	if literal := strings.ReplaceAll(strconv.Quote(string(payload)), ";", `\u003b`); utf8.Valid(payload) && len(literal) <= maxCellSize {
 		return literal
 	}
-	return fmt.Sprintf("0x%x", payload)
+	if hexadecimal := fmt.Sprintf("0x%x", payload); len(hexadecimal) <= maxCellSize {
+		return hexadecimal
+	}
+	return "base64:" + base64.StdEncoding.EncodeToString(payload)
 }

@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"bytes"
+	"encoding/base64"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
 )
 
 func TestPayloadCellStaysText(t *testing.T) {
@@ -18,4 +22,12 @@ func TestPayloadCellStaysText(t *testing.T) {
 	}
 	require.Equal(t, "0xff3d31", formatPayloadCell([]byte("\xff=1")))
 	require.Regexp(t, `^0x[0-9a-f]+$`, formatPayloadCell([]byte(strings.Repeat("\x00=", 8000))))
+}
+
+func TestLargestPayloadFitsInACell(t *testing.T) {
+	for size := bid.MaxPayloadSize - 3; size <= bid.MaxPayloadSize; size++ {
+		require.LessOrEqual(t, len(formatPayloadCell(bytes.Repeat([]byte{0xff}, size))), maxCellSize)
+	}
+	payload := bytes.Repeat([]byte{0xfb}, bid.MaxPayloadSize)
+	require.Equal(t, "base64:"+base64.StdEncoding.EncodeToString(payload), formatPayloadCell(payload))
 }

@@ -1,11 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
@@ -73,8 +73,8 @@ func (r *archiveRun) parseFlags(s *session) (err error) {
 }
 
 // openExisting returns nil if the store is empty.
-func (r *archiveRun) openExisting() (*archive.Archive, error) {
-	existing, err := r.openArchive(r.ctx, r.store, r.client.GetChain(), nil)
+func (r *archiveRun) openExisting(store archive.Store) (*archive.Archive, error) {
+	existing, err := r.openArchive(r.ctx, store, r.client.GetChain(), nil)
 	if errors.Is(err, archive.ErrEmpty) {
 		return nil, nil
 	}
@@ -111,9 +111,9 @@ func (r *archiveRun) run() error {
 	})
 }
 
-// registerConsumer returns the round at which an empty store may start an archive, or 0 if it may not.
+// registerConsumer returns the round at which an empty store may start an archive.
 func (r *archiveRun) registerConsumer(service *serviceExchange) (start network.Round, _ error) {
-	existing, err := r.openExisting()
+	existing, err := r.openExisting(r.store)
 	if err != nil {
 		return 0, err
 	} else if existing != nil {
@@ -124,23 +124,19 @@ func (r *archiveRun) registerConsumer(service *serviceExchange) (start network.R
 			return 0, err
 		}
 	}
-	var consumers []client.Consumer
 	var consumer client.Consumer
 	err = service.callWithRenewal(func(exchange *client.Exchange) (err error) {
-		if consumers, err = exchange.ListConsumers(r.ctx); err == nil {
-			consumer, err = exchange.AddConsumer(r.ctx, r.consumerName, start)
-		}
+		consumer, err = exchange.AddConsumer(r.ctx, r.consumerName, start)
 		return err
 	})
-	if start == 0 && !slices.ContainsFunc(consumers, func(other client.Consumer) bool { return other.Name == r.consumerName }) {
-		start = consumer.NextRound
-	}
-	return start, err
+	// A consumer that is still at its first round has no file in any store. Its first run may have ended before it wrote the head.
+	return cmp.Or(start, consumer.FirstRound), err
 }
 
 // openWriter reads the store again, because the previous holder has written to it. position is the consumer's.
+// The store has answered at the start, so a failure now is an outage and no wrong --store.
 func (r *archiveRun) openWriter(position, start network.Round) (*archive.Writer, error) {
-	existing, err := r.openExisting()
+	existing, err := r.openExisting(archive.NewRetryingStore(r.store, r.options.OnRetry))
 	switch {
 	case err != nil:
 		return nil, err

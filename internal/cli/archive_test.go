@@ -201,3 +201,37 @@ func TestArchiveHasEachAuctionOnce(t *testing.T) {
 	require.Contains(t, string(c.requireOutput("verify withdrawn.json")), "cancelled")
 	c.requireFailure("archive export --auction distant"+store, "is not archived")
 }
+
+func TestArchiveStartsAfterItsFirstRunHasFailed(t *testing.T) {
+	t.Parallel()
+	c := startServiceCluster(t, 0)
+	// A dangling link is an empty store in which every write fails.
+	require.NoError(t, os.Symlink("volume", c.Join("archive")))
+	run := "archive run --key service.key --json --count 1 --store file://" + c.Join("archive")
+	c.requireFailure(run, "mkdir")
+	registered := readNumber(t, c.requireOutput("consumer list --key service.key --json --timeout 1m"), "next_round")
+	require.NoError(t, os.Mkdir(c.Join("volume"), 0o700))
+	require.Equal(t, registered, readNumber(t, c.requireOutput(run), "first_round"))
+}
+
+func TestStandbyArchiverWaitsThroughAnOutageOfTheStore(t *testing.T) {
+	t.Parallel()
+	c := startServiceCluster(t, 0)
+	// Replacing a link is atomic. While it is its own target, every read fails.
+	directory := t.TempDir()
+	linkStore := func(target string) {
+		require.NoError(t, errors.Join(os.Symlink(target, c.Join("link")), os.Rename(c.Join("link"), c.Join("archive"))))
+	}
+	linkStore(directory)
+	run := "archive run --key service.key --json --file-duration 200ms --store file://" + c.Join("archive")
+	holder := c.startProcess(run)
+	holder.listNumbers("last_round", 1)
+	standby := c.startProcess(run)
+	standby.waitForNote("standing by")
+	linkStore("archive")
+	holder.killProcess()
+	standby.waitForNote("symbolic links")
+	require.Contains(t, standby.readOutput("stderr"), "retrying the store")
+	linkStore(directory)
+	standby.listNumbers("last_round", 1)
+}

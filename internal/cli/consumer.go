@@ -31,13 +31,18 @@ func attachExchange(command *cobra.Command, run func(*session, *client.Exchange,
 
 func describeConsumer(genesis *network.Genesis, consumer client.Consumer) string {
 	lag := time.Duration(consumer.LagRoundCount) * genesis.GetPeriod()
-	return fmt.Sprintf("%s is at round %d, %d rounds (%s) behind", consumer.Name, consumer.NextRound, consumer.LagRoundCount, lag)
+	text := fmt.Sprintf("%s is at round %d, %d rounds (%s) behind", consumer.Name, consumer.NextRound, consumer.LagRoundCount, lag)
+	if consumer.Owner != "" {
+		text += fmt.Sprintf(", and belongs to %q", consumer.Owner)
+	}
+	return text
 }
 
 func newConsumerAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "add NAME", Short: "Register a consumer, so that no round expires before it has passed it", Args: cobra.ExactArgs(1),
-		Long:    "A consumer that exists keeps its position. One that nobody reads for fills the gateways' disks, so remove it then.",
+		Long: "A consumer that exists keeps its position. One that nobody reads for fills the gateways' disks, so remove it then.\n" +
+			"Only the root key and credentials with the same name as --key can move or remove it, so add it with the one that will read.",
 		Example: "  tuvalo consumer add matching --network network.json --key service.key",
 	}
 	from := command.Flags().String("from", "latest", "the first `ROUND`: N, +N, latest or a time")

@@ -178,3 +178,19 @@ func TestConsumerKeepsItsRoundsUntilItIsRemoved(t *testing.T) {
 	c.requireFailure(fmt.Sprintf("consumer add abandoned --from %d --key service.key --timeout 1m", kept), "has expired")
 	require.Empty(t, c.requireOutput("consumer list --key service.key --timeout 1m"))
 }
+
+func TestOnlyItsOwnerAndTheRootKeyChangeAConsumer(t *testing.T) {
+	t.Parallel()
+	c := startServiceCluster(t, 0)
+	c.requireOutput("credential issue reports --scope read-bids --key exchange.key -o reports.key")
+	c.requireOutput("credential issue service --scope read-bids --key exchange.key -o renewed.key")
+	start := readNumber(t, c.requireOutput("consumer add matching --key service.key --timeout 1m --json"), "next_round")
+	const stream, refusal = "round stream --consumer matching --json", `belongs to the credentials named "service"`
+	c.requireFailure(stream+" --count 3 --key reports.key", refusal)
+	c.requireFailure("consumer remove matching --key reports.key --timeout 1m", refusal)
+	require.Equal(t, start, readNumber(t, c.requireOutput("consumer list --key reports.key --timeout 1m --json"), "next_round"))
+
+	require.Equal(t, start, c.startProcess(stream+" --key renewed.key").listNumbers("round", 1)[0])
+	c.requireFailure(stream+" --key reports.key", refusal) // A standby must not learn this only at the takeover.
+	c.requireOutput("consumer remove matching --key exchange.key --timeout 1m")
+}

@@ -34,7 +34,11 @@ type Consumer struct {
 	// The random ID of the process that has the lease, or 0. NodeStatus omits it and `revision`.
 	Holder uint64 `protobuf:"fixed64,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Rises with each update.
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The name of the credential that added the consumer. NodeStatus omits it and `first_round`.
+	Owner string `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The round at which it was added.
+	FirstRound    uint64 `protobuf:"varint,7,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +104,20 @@ func (x *Consumer) GetHolder() uint64 {
 func (x *Consumer) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Consumer) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Consumer) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
 	}
 	return 0
 }
@@ -576,14 +594,17 @@ var File_tuvalo_v1_consumer_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_consumer_proto_rawDesc = "" +
 	"\n" +
-	"\x18tuvalo/v1/consumer.proto\x12\ttuvalo.v1\"\x99\x01\n" +
+	"\x18tuvalo/v1/consumer.proto\x12\ttuvalo.v1\"\xd0\x01\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"next_round\x18\x02 \x01(\x04R\tnextRound\x12&\n" +
 	"\x0flag_round_count\x18\x03 \x01(\x04R\rlagRoundCount\x12\x16\n" +
 	"\x06holder\x18\x04 \x01(\x06R\x06holder\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\x8b\x01\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05owner\x18\x06 \x01(\tR\x05owner\x12\x1f\n" +
+	"\vfirst_round\x18\a \x01(\x04R\n" +
+	"firstRound\"\x8b\x01\n" +
 	"\fConsumerList\x121\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x13.tuvalo.v1.ConsumerR\tconsumers\x12#\n" +
 	"\rremoval_count\x18\x02 \x01(\x04R\fremovalCount\x12#\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -21,8 +22,8 @@ type consumerService struct {
 func (s *consumerService) ListConsumers(ctx context.Context, _ *connect.Request[tuvalov1.ListConsumersRequest],
 ) (*connect.Response[tuvalov1.ListConsumersResponse], error) {
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.ListConsumersResponse, error) {
-		list, err := s.readCurrentList(ctx)
-		return &tuvalov1.ListConsumersResponse{List: list}, err
+		consumers, err := s.readCurrentConsumers(ctx)
+		return &tuvalov1.ListConsumersResponse{List: encodeConsumers(consumers)}, err
 	})
 }
 
@@ -72,23 +73,35 @@ func (s *consumerService) changeConsumer(ctx context.Context, name string, chang
 	if err := network.CheckConsumerName(name); err != nil {
 		return nil, newArgumentError("%w", err)
 	}
+	change.Caller = bidlog.MakeCredentialName(getCaller(ctx).Name)
 	if err := s.log.ChangeConsumer(ctx, name, change); errors.Is(err, bidlog.ErrConsumersUnsupported) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	} else if err != nil {
 		return nil, err
 	}
-	return s.readCurrentList(ctx)
+	consumers, err := s.readCurrentConsumers(ctx)
+	for _, consumer := range consumers.List {
+		if err == nil && consumer.Name == name && !consumer.AllowsChangeBy(change.Caller) {
+			err = connect.NewError(connect.CodePermissionDenied, fmt.Errorf(
+				"it belongs to the credentials named %q, so only those and the root key can change it, not %q", consumer.Owner, change.Caller))
+		}
+	}
+	return encodeConsumers(consumers), err
 }
 
-func (s *consumerService) readCurrentList(ctx context.Context) (*tuvalov1.ConsumerList, error) {
+func (s *consumerService) readCurrentConsumers(ctx context.Context) (bidlog.Consumers, error) {
 	waitErr := s.log.WaitCurrent(ctx)
 	consumers, err := s.log.ReadConsumers()
+	return consumers, cmp.Or(waitErr, err)
+}
+
+func encodeConsumers(consumers bidlog.Consumers) *tuvalov1.ConsumerList {
 	list := &tuvalov1.ConsumerList{RemovalCount: consumers.RemovalCount, ExpiredRound: uint64(consumers.Progress.ExpiredThrough)}
 	for _, consumer := range consumers.List {
 		list.Consumers = append(list.Consumers, &tuvalov1.Consumer{
 			Name: consumer.Name, NextRound: uint64(consumer.NextRound), LagRoundCount: consumers.CountLagRounds(consumer),
-			Holder: consumer.Holder, Revision: consumer.Revision,
+			Holder: consumer.Holder, Revision: consumer.Revision, Owner: consumer.Owner.String(), FirstRound: uint64(consumer.FirstRound),
 		})
 	}
-	return list, cmp.Or(waitErr, err)
+	return list
 }

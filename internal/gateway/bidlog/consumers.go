@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -36,9 +37,26 @@ var ErrConsumersUnsupported = errors.New("consumers need data format 5, which st
 
 // ConsumerState is what the log stores for a name.
 type ConsumerState struct {
-	NextRound network.Round
+	FirstRound, NextRound network.Round
 	// Holder is 0 while no process has the lease.
 	Holder, Revision uint64
+	Owner            CredentialName
+}
+
+// CredentialName is padded with zeros. Only the root key assigns names, and a renewal keeps its name but not its ID.
+type CredentialName [credential.MaxNameSize]byte
+
+// MakeCredentialName requires the name of a verified grant.
+func MakeCredentialName(name string) (padded CredentialName) {
+	copy(padded[:], name)
+	return padded
+}
+
+func (n CredentialName) String() string { return string(bytes.TrimRight(n[:], "\x00")) }
+
+// AllowsChangeBy reports whether caller is the owner or the root key, whose name no other credential can have.
+func (s ConsumerState) AllowsChangeBy(caller CredentialName) bool {
+	return caller == s.Owner || caller.String() == credential.RootName
 }
 
 // Consumer is a registered name.
@@ -80,6 +98,8 @@ type ConsumerChange struct {
 	Operation        ConsumerOperation
 	Expected, Holder uint64
 	NextRound        network.Round
+	// Caller owns a consumer that it adds. Any other operation requires ConsumerState.AllowsChangeBy.
+	Caller CredentialName
 }
 
 type consumerItem struct {
@@ -158,12 +178,15 @@ func (m *Machine) applyChangeConsumer(batch *pebble.Batch, item consumerItem) er
 			return nil
 		}
 		// The revisions start above those of any earlier consumer with this name, so a delayed ConsumerAcquire fails.
-		state = ConsumerState{NextRound: item.NextRound, Revision: consumers.RemovalCount << 40}
+		state = ConsumerState{FirstRound: item.NextRound, NextRound: item.NextRound, Revision: consumers.RemovalCount << 40, Owner: item.Caller}
+	case !state.AllowsChangeBy(item.Caller):
+		return nil
 	case operation == ConsumerRemove && item.Expected == consumers.RemovalCount:
 		return errors.Join(batch.Delete(key, nil), batch.Set([]byte{prefixConsumer}, statekv.AppendUint64(nil, consumers.RemovalCount+1), nil))
 	case operation == ConsumerAcquire && item.Expected == state.Revision,
 		(operation == ConsumerRenew || operation == ConsumerRelease) && item.Holder == state.Holder:
-		state = ConsumerState{max(state.NextRound, min(item.NextRound, m.progress.ClosedThrough+1)), item.Holder, state.Revision + 1}
+		state.NextRound = max(state.NextRound, min(item.NextRound, m.progress.ClosedThrough+1))
+		state.Holder, state.Revision = item.Holder, state.Revision+1
 		if operation == ConsumerRelease {
 			state.Holder = 0
 		}

@@ -65,9 +65,9 @@ func TestNoRoundExpiresBeforeEveryConsumerHasPassedIt(t *testing.T) {
 func TestDelayedConsumerChangesUndoNothing(t *testing.T) {
 	c := newConsumerCluster(t)
 	c.changeConsumer("name", bidlog.ConsumerAdd, 0, 0, 10)
-	require.Equal(t, bidlog.ConsumerState{NextRound: 10, Holder: 1, Revision: 1}, c.changeConsumer("name", bidlog.ConsumerAcquire, 0, 1, 0))
+	require.Equal(t, bidlog.ConsumerState{FirstRound: 10, NextRound: 10, Holder: 1, Revision: 1}, c.changeConsumer("name", bidlog.ConsumerAcquire, 0, 1, 0))
 	c.changeConsumer("name", bidlog.ConsumerRenew, 0, 1, 20)
-	held := bidlog.ConsumerState{NextRound: 20, Holder: 1, Revision: 3}
+	held := bidlog.ConsumerState{FirstRound: 10, NextRound: 20, Holder: 1, Revision: 3}
 	require.Equal(t, held, c.changeConsumer("name", bidlog.ConsumerRenew, 0, 1, 15))
 	require.Equal(t, held, c.changeConsumer("name", bidlog.ConsumerAdd, 0, 0, 50))
 	require.Equal(t, held, c.changeConsumer("name", bidlog.ConsumerAcquire, 2, 2, 0), "the holder has renewed since the standby looked")
@@ -75,7 +75,7 @@ func TestDelayedConsumerChangesUndoNothing(t *testing.T) {
 	held = c.changeConsumer("name", bidlog.ConsumerAcquire, 3, 2, 0)
 	require.Equal(t, held, c.changeConsumer("name", bidlog.ConsumerRenew, 0, 1, 60))
 	require.Equal(t, held, c.changeConsumer("name", bidlog.ConsumerRelease, 0, 1, 60))
-	require.Equal(t, bidlog.ConsumerState{NextRound: 101, Revision: 5}, c.changeConsumer("name", bidlog.ConsumerRelease, 0, 2, 500), "no open round is passed")
+	require.Equal(t, bidlog.ConsumerState{FirstRound: 10, NextRound: 101, Revision: 5}, c.changeConsumer("name", bidlog.ConsumerRelease, 0, 2, 500), "no open round is passed")
 
 	require.Zero(t, c.changeConsumer("name", bidlog.ConsumerRemove, 0, 0, 0))
 	require.Zero(t, c.changeConsumer("name", bidlog.ConsumerAdd, 0, 0, 10))

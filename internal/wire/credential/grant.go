@@ -37,6 +37,8 @@ const (
 	// MaxStaleness is how long after a revocation or a new root key a gateway that missed it may still serve a read.
 	MaxStaleness = time.Second
 
+	// MaxNameSize is the limit of namePattern.
+	MaxNameSize = 63
 	// RootName is the name under which the root key's acts are logged.
 	RootName = "root"
 
@@ -48,7 +50,7 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,62}$`)
 
 // Grant is the root key's statement that the holder of another key may make some calls.
 type Grant struct {
-	// Name appears in the gateways' logs. It need not be unique.
+	// Name appears in the gateways' logs. It need not be unique: credentials with one name own the same consumers.
 	Name string `json:"name"`
 	// ID is the holder's public key, by which the credential is revoked.
 	ID        ID        `json:"id"`
