@@ -405,6 +405,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [One seed of the history test read a round without an applied bid](bugs/round-read-without-an-applied-bid.md)
 - [A restore from very recent copies could change a round that had been served](bugs/round-served-before-the-registry-knew.md)
 - [Rounds stayed undecided after an outage of both groups, and at a network's start](bugs/rounds-that-nobody-decided.md)
+- [An anchored round was denied after a restore of both groups](bugs/anchor-denied-after-a-restore-of-both-groups.md)
 - [A salvage made empty rounds unreadable, although their anchors showed them empty](bugs/salvage-loses-empty-rounds.md)
 - [Each gateway sent the operator to another for a salvage](bugs/salvage-advice-goes-in-circles.md)
 - [A salvage lost rounds whose bids existed](bugs/salvage-loses-rounds.md)

@@ -28,7 +28,7 @@ cannot remember it. A restarted node's disk looks the same whether it was down o
 | Ask every node for a copy, and trust a majority's disks | Built as a mutation. With the registry restored and the anchor lost in a crash, it denies an anchor that a client holds: `TestRestoredRegistryDoesNotDenyAnAnchorThatACrashHasLost` fails |
 | The same, but three nodes must have been running | Safe, but every round of an outage of the whole registry stays undecided |
 | The same, or else a gateway must have been running since before the close, and have no anchor | Built, and wrong; see below |
-| **The same, or else a gateway must have seen the round close after its trigger, or after the inquirer's start** | Chosen |
+| **The same, or else a gateway must have seen the round close after its trigger, or after the inquirer's start** | Chosen, and later [narrowed](bugs/anchor-denied-after-a-restore-of-both-groups.md) |
 
 The gateway's word is only a further condition. It cannot cause a denial while any registry node has the signature, so the gateways still decide nothing.
 A late close names its proposer's trigger in an extra item of the command, which the previous version applies alike. So every gateway learns which rounds were never offered in time.

@@ -113,35 +113,38 @@ func TestRoundIsUndecidedUntilTwoAbsentRegistryNodesDenyIt(t *testing.T) {
 
 func TestRoundsOfAnOutageAreDecidedAfterwards(t *testing.T) {
 	t.Parallel()
-	for name, roles := range map[string][]network.Role{
-		"registry": {network.RoleRegistry}, "gateways": {network.RoleGateway}, "both": {network.RoleGateway, network.RoleRegistry},
+	for name, stopped := range map[string]struct{ registryCount, gatewayCount int }{
+		"registry": {3, 0}, "gateways": {0, 3}, "registry and a gateway minority": {3, 1}, "registry and a gateway majority": {3, 2}, "both": {3, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startAnchorNetwork(t, devnet.Options{RegistryCount: 3, GatewayCount: 3, EpochDuration: time.Hour})
 			n.openAnchoredRound()
 			first := n.openAnchoredRound().Round
-			for _, role := range roles {
-				devnettest.StopNodes(n.GetNodes(role)...)
-			}
+			members := slices.Concat(n.gateways[:stopped.gatewayCount], n.GetNodes(network.RoleRegistry)[:stopped.registryCount])
+			devnettest.StopNodes(members...)
 			// Without triggers, no later round can close before it is due.
 			lastClosed := n.Genesis.GetDueRound(time.Now().Add(network.DefaultCutoffMargin)) + 1
 			round := n.getUnsignedRound()
 			wait.Until(t, wait.NewCheck("the trigger time", func() bool { return n.Genesis.GetDueRound(time.Now()) > round }))
-			for _, member := range n.GetNodes(roles...) {
+			for _, member := range members {
 				member.Start()
 			}
-			for _, gateway := range n.gateways {
-				for missed := lastClosed + 1; missed <= round; missed++ {
-					n.waitForAnchorStatus(gateway, missed, statusUnanchored)
-				}
-			}
-			if slices.Contains(roles, network.RoleRegistry) {
+			if stopped.registryCount > 0 {
 				// The earlier processes may have signed a round that closed just before their end or just after it.
 				first = n.Genesis.GetDueRound(time.Now().Add(network.DefaultCutoffMargin)) + 1
 			}
 			for last := n.openAnchoredRound().Round; first <= last; first++ {
 				wait.Until(t, wait.NewCheck("a final anchor status", func() bool { return n.fetchAnchorStatus(n.gateways[0], first) != statusUndecided }))
+			}
+			expected := statusUnanchored
+			if stopped.registryCount > 0 && stopped.gatewayCount > 1 {
+				expected = statusUndecided // Both majorities may have been restored, after they had anchored these rounds.
+			}
+			for _, gateway := range n.gateways {
+				for missed := lastClosed + 1; missed <= round; missed++ {
+					n.waitForAnchorStatus(gateway, missed, expected)
+				}
 			}
 		})
 	}
@@ -268,4 +271,31 @@ func TestRestartedGatewayKeepsDenialsThatItCannotCommit(t *testing.T) {
 	follower.Stop()
 	follower.Start()
 	require.Equal(t, statusUnanchored, n.fetchAnchorStatus(follower, network.Round(summary.GetRoot().GetRound())))
+}
+
+// The keyper is restored too, which leaves the same disks as its partition from the other nodes. Nothing detects this restore.
+func TestRestoreOfBothGroupsDeniesNoRoundWhoseAnchorAClientHas(t *testing.T) {
+	t.Parallel()
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 1, GatewayCount: 1, EpochDuration: time.Hour})
+	n.openAnchoredRound()
+	devnettest.StopNodes(n.GetNodes()...)
+	backupPaths := map[string]string{}
+	for _, member := range n.GetNodes() {
+		backupPaths[member.Config.DataDirectory] = t.TempDir()
+		require.NoError(t, os.CopyFS(backupPaths[member.Config.DataDirectory], os.DirFS(member.Config.DataDirectory)))
+	}
+	n.StartNodes()
+	kept := n.openAnchoredRound()
+	devnettest.StopNodes(n.GetNodes()...)
+	for dataPath, backupPath := range backupPaths {
+		require.NoError(t, errors.Join(os.RemoveAll(dataPath), os.CopyFS(dataPath, os.DirFS(backupPath))))
+	}
+	n.StartNodes()
+	// A call starts an inquiry, and only a later one can return its denial.
+	for range 3 {
+		n.openAnchoredRound()
+		require.Equal(t, statusUndecided, n.fetchAnchorStatus(n.gateways[0], kept.Round))
+	}
+	require.NoError(t, n.client.SubmitAnchor(n.ctx, kept))
+	n.waitForAnchorStatus(n.gateways[0], kept.Round, statusAnchored)
 }

@@ -107,7 +107,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g.trees.PrepareAhead(nodeRuntime.Chain.Genesis.GetPeriod())
 	g.barrier = consistency.NewBarrier(g.follower, g.group, g.log, g.witness)
 	g.clock = cutoff.StartClock(nodeRuntime, g.follower, g.log)
-	g.anchors = anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group, g.witness, g.catalog)
+	g.anchors = anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group, g.witness, g.catalog, g.clock)
 	g.registerRecovery()
 	g.connectPeerLookups()
 	g.startAdmission()

@@ -85,7 +85,7 @@ func (q anchorQueries) serveFetch(ctx context.Context, from network.Identity, pa
 	}
 	if isMarketKnown && !q.isFenced(from) {
 		if q.denyRounds(marketID, roundset.CollectRounds(unsignedSets)); len(inquiry.GetRounds()) > 0 {
-			q.denyRounds(marketID, q.findDeniableRounds(ctx, inquiry, request.GetCloseLeadsMs()))
+			q.denyRounds(marketID, q.findDeniableRounds(ctx, from, inquiry, request.GetCloseLeadsMs()))
 		}
 	}
 	return proto.Marshal(response)
@@ -99,8 +99,9 @@ func (q anchorQueries) mayDenyAuctionSet(key network.Round, finished roundset.Ra
 	return setkey.IsAuction(key) && round >= finished.First && round <= finished.Last && entry.IsRecorded && !isSigned && !entry.IsDenied
 }
 
-// findDeniableRounds runs an anchor.Inquiry for each round of request.
-func (q anchorQueries) findDeniableRounds(ctx context.Context, request *peerpb.InquiryRequest, closeLeadsMs map[uint64]uint32) roundset.Set {
+// findDeniableRounds runs an anchor.Inquiry for each round of request, which gateway has asked about.
+func (q anchorQueries) findDeniableRounds(ctx context.Context, gateway network.Identity, request *peerpb.InquiryRequest, closeLeadsMs map[uint64]uint32,
+) roundset.Set {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
 	defer cancel()
 	inquiries := map[int]anchor.Inquiry{}
@@ -114,7 +115,7 @@ func (q anchorQueries) findDeniableRounds(ctx context.Context, request *peerpb.I
 		leadMs, hasLead := closeLeadsMs[key]
 		inquiries[index] = anchor.Inquiry{
 			Roster: entry.Epoch.Roster, Answers: map[network.Identity]anchor.InquiryAnswer{},
-			IsClosedTooLate: hasLead && q.isClosedTooLate(round, time.Duration(leadMs)*time.Millisecond),
+			IsClosedTooLate: hasLead && q.recordCloseLead(gateway, round, time.Duration(leadMs)*time.Millisecond),
 		}
 		for _, member := range entry.Epoch.Roster.Registries {
 			if !slices.Contains(members, member.Identity) {

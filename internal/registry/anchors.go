@@ -49,6 +49,7 @@ type anchorSigner struct {
 	// signMutex is held from a decision of countersigner until store has it. It precedes the clock's mutex.
 	signMutex     sync.Mutex
 	countersigner *anchor.Countersigner
+	lateCloses    anchor.LateCloses
 }
 
 func registerAnchorService(c *clock, generations *witness.Server, auctions *auctionlog.Log) error {
@@ -61,6 +62,7 @@ func registerAnchorService(c *clock, generations *witness.Server, auctions *auct
 	}
 	s := &anchorSigner{
 		clock: c, auctions: auctions, store: store, syncDue: make(chan struct{}, 1), countersigner: anchor.NewCountersigner(c.runtime.Keys.Identity, c.ticker),
+		lateCloses: anchor.LateCloses{},
 	}
 	s.replicator = newCopyReplicator(c.runtime, c.follower, func(marketID network.Hash, signed anchor.Countersignature) {
 		s.sendToGateways(marketID, transport.KindCountersignature, anchor.EncodeMessage(signed))
@@ -105,11 +107,18 @@ func (s *anchorSigner) getFinishedRounds() roundset.Range {
 	return s.countersigner.GetFinishedRounds()
 }
 
-// isClosedTooLate reports whether no earlier process can have signed a round that closed at most lead before its trigger time.
-func (s *anchorSigner) isClosedTooLate(round network.Round, lead time.Duration) bool {
+// recordCloseLead takes the statement of gateway that round closed at most lead before its trigger time.
+// It reports whether the statements so far show that no earlier process can have signed the round.
+func (s *anchorSigner) recordCloseLead(gateway network.Identity, round network.Round, lead time.Duration) (isClosedTooLate bool) {
+	chain := s.follower.GetChain()
+	marketID, _ := chain.FindGatewayMarket(gateway)
 	s.signMutex.Lock()
 	defer s.signMutex.Unlock()
-	return lead == 0 || s.countersigner.HadStarted(s.runtime.Chain.Genesis.GetTriggerTime(round).Add(-lead))
+	if lead > 0 {
+		return s.countersigner.HadStarted(chain.Genesis.GetTriggerTime(round).Add(-lead))
+	}
+	s.lateCloses.AddRound(gateway, round)
+	return s.lateCloses.HasMajority(chain.SelectMarketID(marketID).GetGateways(), round)
 }
 
 // isRecent reports whether round is within anchor.RecentDuration of the latest trigger, or the node has no trigger to tell by.

@@ -20,6 +20,8 @@ type appender struct {
 	batches       <-chan *core.AppendBatch
 	// finishBatch runs on the loop once the batch is durable.
 	finishBatch func(*core.AppendBatch)
+	// recordTruncation is called before a write that drops entries.
+	recordTruncation func()
 }
 
 func (a *appender) run() error {
@@ -32,6 +34,9 @@ func (a *appender) run() error {
 		}
 		if err := a.store.MarkDirectory(batch.Format); err != nil {
 			return err
+		}
+		if _, last := a.raftLog.GetBounds(); batch.Snapshot != nil || len(batch.Entries) > 0 && batch.Entries[0].GetIndex() <= last.Index {
+			a.recordTruncation()
 		}
 		if batch.Snapshot != nil {
 			// This one record switches the log and the state database together.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -93,6 +94,8 @@ type Group struct {
 	witness   witnessState
 	// replica is nil while none runs.
 	replica atomic.Pointer[replica]
+	// truncatedAt is when the log may last have lost an entry that was not applied. It is nil before the first replica.
+	truncatedAt atomic.Pointer[time.Time]
 	// stopped is closed when Run returns.
 	stopped chan struct{}
 }
@@ -234,4 +237,18 @@ func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, 
 
 func (g *Group) publishStarting() {
 	g.publisher.publishStatus(Status{AppliedIndex: g.store.ReadApplied().GetIndex(), Waiting: "starting"}, route{})
+}
+
+func (g *Group) recordTruncation() {
+	now := time.Now()
+	g.truncatedAt.Store(&now)
+}
+
+// GetAppendOnlyDuration returns for how long the replica has been running without a truncation of its log.
+// Each entry that it has synced in that time is applied, or still in the log.
+func (g *Group) GetAppendOnlyDuration() time.Duration {
+	if truncatedAt := g.truncatedAt.Load(); truncatedAt != nil && g.getReplica() != nil {
+		return time.Since(*truncatedAt)
+	}
+	return 0
 }

@@ -235,3 +235,26 @@ func TestLeaderWithStaleRosterKeepsNewerMembers(t *testing.T) {
 		c.requireNever("the removal of a newer member", func() bool { return !c.getStatus(3).Voting || !c.getStatus(4).Voting })
 	})
 }
+
+func TestAppendOnlyDurationRestartsAtATruncationAndAtAStart(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		deposed := c.waitHealthy()
+		others, isolatedAt := c.listOthers(deposed), time.Now()
+		c.network.isolate(dropMessage, deposed)
+		if _, _, err := c.tryPropose(deposed); err == nil {
+			c.t.Fatal("the isolated leader has committed a command")
+		}
+		c.propose(c.waitLeader(others...), 1)
+		c.network.heal()
+		c.waitHealthy()
+		c.checkConverged()
+		c.kill(others[0])
+		c.start(others[0])
+		c.waitHealthy()
+		for index, expected := range map[int]bool{deposed: false, others[0]: false, others[1]: true} {
+			if actual := c.getGroup(index).GetAppendOnlyDuration() >= time.Since(isolatedAt); actual != expected {
+				c.t.Errorf("node %d has only appended since the partition: got %t, expected %t", index, actual, expected)
+			}
+		}
+	})
+}

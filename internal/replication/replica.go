@@ -56,6 +56,7 @@ func (g *Group) runReplica(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.recordTruncation() // A restore or a repair may have replaced the files.
 	g.replica.Store(r)
 	r.startWorkers()
 	r.stop(r.runLoop(ctx.Done()))
@@ -134,7 +135,7 @@ func (r *replica) startWorkers() {
 	g := r.group
 	appender := &appender{
 		lifecycle: r.lifecycle, store: g.store, raftLog: r.raftLog, appendSeconds: g.metrics.appendSeconds,
-		batches: r.appendBatches, finishBatch: r.core.FinishAppend,
+		batches: r.appendBatches, finishBatch: r.core.FinishAppend, recordTruncation: g.recordTruncation,
 	}
 	applier := &applier{
 		lifecycle: r.lifecycle, store: g.store, machine: g.config.Machine, witness: &g.witness, log: r.log, snapshotCount: g.metrics.snapshots,

@@ -26,6 +26,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/cutoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
@@ -57,6 +58,7 @@ type replica struct {
 	trees    *bidtree.Cache
 	group    *replication.Group
 	auctions *auctions.Catalog
+	clock    *cutoff.Clock
 }
 
 func (r replica) getTriggeredRound() network.Round {
@@ -90,9 +92,9 @@ type Service struct {
 // New registers the service's handlers, tasks and metrics.
 func New(
 	runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log, trees *bidtree.Cache, group *replication.Group, witness *witness.Client,
-	catalog *auctions.Catalog,
+	catalog *auctions.Catalog, clock *cutoff.Clock,
 ) *Service {
-	s := &Service{replica: replica{runtime, follower, log, trees, group, catalog}, witness: witness, decisions: newDecisionCache()}
+	s := &Service{replica: replica{runtime, follower, log, trees, group, catalog, clock}, witness: witness, decisions: newDecisionCache()}
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_gateway_cutoff_margin_seconds", Help: "The exchange's cutoff margin."},
 		func() float64 { return log.GetProgress().Cutoff.Margin.Seconds() })
 	registerSaver(s.replica, s.decisions)

@@ -10,6 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -32,7 +33,7 @@ func (r replica) fetchRecords(ctx context.Context, rounds []network.Round, obser
 			continue
 		}
 		collectors[key], request.Rounds = newRoundCollector(signingID, entry.Epoch.Roster), append(request.Rounds, uint64(key))
-		if lead, hasLead := r.log.FindCloseLead(round); hasLead && observed.Contains(round) {
+		if lead, hasLead := r.findCloseLead(round); hasLead && observed.Contains(round) {
 			request.CloseLeadsMs[uint64(key)] = uint32(min(lead, anchor.Window).Milliseconds())
 		}
 	}
@@ -50,6 +51,19 @@ func (r replica) fetchRecords(ctx context.Context, rounds []network.Round, obser
 		}
 	}
 	return collectors
+}
+
+// findCloseLead returns how long before its trigger time this gateway can have synced a close of round at the earliest.
+// A late close shows a lead of 0 only in a log that has lost no entry since the round's cutoff: otherwise it may have replaced a timely one.
+func (r replica) findCloseLead(round network.Round) (_ time.Duration, found bool) {
+	lead, found := r.log.FindCloseLead(round)
+	now, hasEstimate := r.clock.EstimateTime()
+	// The tolerance turns the estimate, which is a lower bound, into an upper bound.
+	appendOnlySince := now.Add(trigger.ClockTolerance - r.group.GetAppendOnlyDuration())
+	if lead.IsLate && hasEstimate && appendOnlySince.Before(r.runtime.Chain.Genesis.GetTriggerTime(round).Add(-lead.Margin)) {
+		return 0, found
+	}
+	return lead.Margin, found
 }
 
 // addResponse ignores whatever is invalid in response, or about a round without a collector.

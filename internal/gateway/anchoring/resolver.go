@@ -179,7 +179,7 @@ func (r *resolver) trackRounds() {
 		lowest = r.tracked[0].First
 	}
 	if len(observed) > 0 {
-		// The proposer of the first close after an outage may be the only gateway that can vouch for its rounds.
+		// The denial of an outage's rounds needs the statements of a majority of the gateways.
 		lowest = min(lowest, observed[0].First)
 	}
 	if status.IsLeader {

@@ -11,19 +11,23 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// The lead of a round is how long before its trigger time it closed at the earliest. No gateway can have offered it sooner.
-// It is the cutoff margin, or 0 for a round that a commandClose names before its last item: the proposer had that round's trigger.
+// CloseLead says how long before its trigger time a round closed at the earliest. No gateway can have offered it sooner.
+type CloseLead struct {
+	Margin time.Duration
+	// IsLate is set for a round that a commandClose names before its last item: the proposer had that round's trigger.
+	IsLate bool
+}
 
 const (
 	// These bound closeLeads, which forgets its oldest ranges, or all leads.
 	maxLeadRangeCount = 4096
-	maxLeadCount      = 16
+	maxLeadCount      = 32
 )
 
 // closeLeads holds the leads of the rounds whose close this process has applied. It is not part of the state.
 type closeLeads struct {
 	mutex  sync.Mutex
-	rounds map[time.Duration]roundset.Set
+	rounds map[CloseLead]roundset.Set
 	// previousMargin was in force at the last close, and so perhaps at the proposal of the next.
 	previousMargin time.Duration
 }
@@ -31,12 +35,12 @@ type closeLeads struct {
 func (l *closeLeads) addRounds(rounds roundset.Set, margin time.Duration, wereTriggered bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var lead time.Duration
+	lead := CloseLead{max(margin, l.previousMargin), wereTriggered}
 	if !wereTriggered {
-		lead, l.previousMargin = max(margin, l.previousMargin), margin
+		l.previousMargin = margin
 	}
 	if l.rounds == nil || len(l.rounds) > maxLeadCount {
-		l.rounds = map[time.Duration]roundset.Set{}
+		l.rounds = map[CloseLead]roundset.Set{}
 	}
 	rounds = l.rounds[lead].Union(rounds)
 	l.rounds[lead] = rounds[max(len(rounds)-maxLeadRangeCount, 0):]
@@ -60,14 +64,14 @@ func (m *Machine) applyCloses(batch *pebble.Batch, body []byte) ([]byte, error) 
 	return nil, nil
 }
 
-// FindCloseLead returns the lead of round, if this process has applied its close.
-func (l *Log) FindCloseLead(round network.Round) (longest time.Duration, found bool) {
+// FindCloseLead returns the lead of round, if this process has applied its close. Of several closes it returns the longest.
+func (l *Log) FindCloseLead(round network.Round) (longest CloseLead, found bool) {
 	leads := &l.machine.closeLeads
 	leads.mutex.Lock()
 	defer leads.mutex.Unlock()
 	for lead, rounds := range leads.rounds {
 		if rounds.Contains(round) {
-			longest, found = max(longest, lead), true
+			longest, found = CloseLead{max(longest.Margin, lead.Margin), lead.IsLate && (longest.IsLate || !found)}, true
 		}
 	}
 	return longest, found

@@ -91,3 +91,16 @@ func TestInquiryPermitsADenialOnlyIfNoCopyCanExist(t *testing.T) {
 		require.Equal(t, test.expected, inquiry.PermitsDenial(), name)
 	}
 }
+
+func TestLateCloseNeedsTheStatementsOfAMajorityOfTheVoters(t *testing.T) {
+	gateways := []network.Member{{Identity: network.Identity{1}}, {Identity: network.Identity{2}}, {Identity: network.Identity{3}}, {Identity: network.Identity{4}, NonVoting: true}}
+	closes := anchor.LateCloses{}
+	for _, gateway := range []network.Identity{{1}, {1}, {4}, {5}} {
+		closes.AddRound(gateway, 7)
+	}
+	closes.AddRound(network.Identity{2}, 8)
+	require.False(t, closes.HasMajority(gateways, 7))
+	closes.AddRound(network.Identity{2}, 7)
+	require.True(t, closes.HasMajority(gateways, 7))
+	require.False(t, closes.HasMajority(gateways, 8))
+}

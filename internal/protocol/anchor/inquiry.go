@@ -1,6 +1,12 @@
 package anchor
 
-import "github.com/tuvalo-exchange/tuvalo/network"
+import (
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxLateRangeCount bounds what LateCloses keeps of one gateway. It forgets the oldest ranges.
+const maxLateRangeCount = 4096
 
 // Inquiry decides whether a registry node may deny a round that an earlier process of it could have signed.
 //
@@ -14,7 +20,7 @@ type Inquiry struct {
 	// Roster is that of the round's epoch record.
 	Roster  *network.Roster
 	Answers map[network.Identity]InquiryAnswer
-	// IsClosedTooLate is set if a gateway states that the round closed after its trigger time or after the inquirer's start.
+	// IsClosedTooLate is set if the round's cutoff is after the inquirer's start, or LateCloses has a majority for it.
 	IsClosedTooLate bool
 }
 
@@ -45,4 +51,30 @@ func (q Inquiry) PermitsDenial() bool {
 	}
 	overlapCount := len(q.Roster.Registries) - q.Roster.GetRegistryMajority() + 1
 	return runningCount >= overlapCount || recordedCount >= overlapCount && q.IsClosedTooLate
+}
+
+// LateCloses holds the rounds of which each gateway has stated that it has synced no close before the trigger time.
+//
+// One gateway's statement is too little. The others may have closed and offered the round without it, and have been restored
+// with the registry. They then close it again, late. But a majority includes a voter that synced the first close.
+type LateCloses map[network.Identity]roundset.Set
+
+// AddRound records the statement of gateway.
+func (l LateCloses) AddRound(gateway network.Identity, round network.Round) {
+	rounds := l[gateway].Union(roundset.New(round, round))
+	l[gateway] = rounds[max(len(rounds)-maxLateRangeCount, 0):]
+}
+
+// HasMajority reports whether a majority of the voters among gateways has made the statement about round.
+func (l LateCloses) HasMajority(gateways []network.Member, round network.Round) bool {
+	voterCount, statementCount := 0, 0
+	for _, gateway := range gateways {
+		if gateway.NonVoting {
+			continue
+		}
+		if voterCount++; l[gateway.Identity].Contains(round) {
+			statementCount++
+		}
+	}
+	return 2*statementCount > voterCount
 }

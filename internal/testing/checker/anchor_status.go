@@ -85,13 +85,22 @@ func (c *checker) hasMajorityRestarted(nodes []network.Identity, since Instant) 
 	return 2*len(restarted) > len(nodes)
 }
 
+func (c *checker) hasRunningGatewayMajority(since Instant) bool {
+	if c.Restarts == nil {
+		return false
+	}
+	voters := slices.DeleteFunc(slices.Clone(c.Gateways), func(gateway network.Identity) bool { return slices.Contains(c.NonVoters, gateway) })
+	running := slices.DeleteFunc(slices.Clone(voters), func(gateway network.Identity) bool { return c.Restarts[gateway] >= since })
+	return 2*len(running) > len(voters)
+}
+
 // isKnownToCloseLate reports whether a round is due too long after the start of a registry outage
-// to close before its trigger, and the gateways that closed it afterwards have kept running.
+// to close before its trigger, and a majority of the gateways has been running since before its cutoff.
 func (c *checker) isKnownToCloseLate(due Instant) bool {
 	maxLead := c.CutoffMargin + time.Duration(c.Genesis.PeriodMillis)*time.Millisecond + c.ClockTolerance
 	return slices.ContainsFunc(c.Outages, func(registry Outage) bool {
 		return registry.WithoutRegistry && registry.Start.Add(maxLead) < due && due < registry.End.Add(-c.ClockTolerance) &&
-			!c.hasMajorityRestarted(c.Gateways, registry.End.Add(startDelay)) &&
+			c.hasRunningGatewayMajority(due.Add(-c.CutoffMargin-startDelay)) &&
 			!slices.ContainsFunc(c.GatewayOutages, func(gateways Outage) bool { return registry.End <= gateways.Start }) &&
 			!slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool { return due <= max(recovery.StartedAt, recovery.LeaderAt).Add(startDelay) })
 	})

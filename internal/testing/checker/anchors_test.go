@@ -93,15 +93,22 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 	}
 }
 
-func TestRoundsWithinARegistryOutageMustBeDecidedUnlessTheGatewaysStopAfterIt(t *testing.T) {
+func TestRoundsWithinARegistryOutageMustBeDecidedUnlessTheGatewaysRestart(t *testing.T) {
 	node := network.Identity{1}
 	c := &checker{History: &History{Genesis: network.Genesis{Time: time.Unix(1, 0), PeriodMillis: 1000}}}
 	c.Assignments = []Assignment{{FirstRound: 1, LastRound: 100, Registries: []network.Identity{node}}}
+	c.Gateways, c.NonVoters = []network.Identity{{2}, {3}, {4}, {5}}, []network.Identity{{5}}
 	start, end := c.GetTriggerTime(10), c.GetTriggerTime(20)
 	c.Outages, c.Restarts = []Outage{{Start: start, End: end, WithoutRegistry: true}}, map[network.Identity]Instant{node: end}
 	for round, expected := range map[network.Round]bool{11: true, 12: false, 19: false, 23: true, 24: false} {
 		require.Equal(t, expected, c.mayStayUndecided(round), "round %d", round)
 	}
+	c.Restarts[c.Gateways[0]], c.Restarts[c.NonVoters[0]] = end, end
+	require.False(t, c.mayStayUndecided(12), "a minority of the voters has restarted")
+	c.Restarts[c.Gateways[1]] = c.GetTriggerTime(12)
+	require.True(t, c.mayStayUndecided(12), "a majority has restarted since the cutoff")
+	require.False(t, c.mayStayUndecided(19), "a majority has been running since before the cutoff")
+	delete(c.Restarts, c.Gateways[1])
 	c.GatewayOutages = []Outage{{Start: end, End: end + 1}}
 	require.True(t, c.mayStayUndecided(12))
 }

@@ -69,6 +69,8 @@ type History struct {
 	// Recoveries are those of this market, in order of time. Gateways may sign their marks.
 	Recoveries []Recovery
 	Gateways   []network.Identity
+	// NonVoters holds those of Gateways that have no vote in the last roster.
+	NonVoters []network.Identity
 	// Restarts holds the time of each node's last restart. If it is nil, any outage may have restarted every node.
 	Restarts map[network.Identity]Instant
 	// FullDisks lists when full disks left no majority of the gateways that could store a bid.

@@ -15,6 +15,7 @@ import (
 	"hash"
 	"io"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
@@ -116,11 +117,15 @@ func (s *simulation) completeHistory(history *checker.History) {
 	history.Outages, history.GatewayOutages, history.FullDisks = s.outages.network, s.outages.gateways[gateways.name], s.outages.fullDisks[gateways.name]
 	history.Bids = append(history.Bids, gateways.operatorBids...)
 	history.Recoveries, history.Gateways = gateways.listRecoveries(), nil
+	history.NonVoters = nil
 	history.RegistryLostAt, history.KeyperAbsences = s.cluster.registry.restartedWithoutDataAt, map[network.Identity][]checker.Outage{}
 	for _, member := range s.cluster.machines {
 		history.KeyperAbsences[member.Identity] = member.absences
 		if member.group == gateways {
 			history.Gateways = append(history.Gateways, member.Identity)
+			if !member.isVoter() || !slices.Contains(gateways.rosters[len(gateways.rosters)-1], member) {
+				history.NonVoters = append(history.NonVoters, member.Identity)
+			}
 		}
 		if history.Market == "" {
 			history.InvalidShareCount += member.countInvalidShares()

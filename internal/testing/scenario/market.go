@@ -39,6 +39,9 @@ func connectMarket(ctx context.Context, options *Options, name string, hasRecove
 	}
 	for _, gateway := range chain.GetGateways() {
 		r.history.Gateways = append(r.history.Gateways, gateway.Identity)
+		if gateway.NonVoting {
+			r.history.NonVoters = append(r.history.NonVoters, gateway.Identity)
+		}
 	}
 	return r, nil
 }
