@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -11,6 +12,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
+
+// ErrProposalsIncomplete marks a list of proposals that the registry could not compare with the keypers' copies.
+var ErrProposalsIncomplete = errors.New("the registry's answer may lack acknowledged approvals")
 
 // RosterProposal is a roster that waits for approvals, as a registry node reports it.
 type RosterProposal struct {
@@ -29,27 +33,35 @@ func (c *Client) planRosterCall() callPlan {
 
 // ListRosterProposals returns the pending proposals. Afterwards GetChain has
 // the roster that they would succeed.
+//
+// With ErrProposalsIncomplete it also returns the proposals that the registry knows. A change of the keypers' addresses can go on from those.
 func (c *Client) ListRosterProposals(ctx context.Context) ([]RosterProposal, error) {
-	proposals, err := callNodes(ctx, c, c.planRosterCall(), func(ctx context.Context, registry *endpoint) ([]RosterProposal, error) {
+	type proposalList struct {
+		proposals       []RosterProposal
+		incompleteCause string
+	}
+	list, err := callNodes(ctx, c, c.planRosterCall(), func(ctx context.Context, registry *endpoint) (list proposalList, _ error) {
 		response, err := registry.rosters.ListRosterProposals(ctx, connect.NewRequest(&tuvalov1.ListRosterProposalsRequest{}))
 		if err != nil {
-			return nil, err
+			return list, err
 		}
 		if _, err := c.fetchRoster(ctx, registry, response.Msg.GetRosterVersion()); err != nil {
-			return nil, err
+			return list, err
 		}
-		proposals := make([]RosterProposal, len(response.Msg.GetProposals()))
+		list = proposalList{make([]RosterProposal, len(response.Msg.GetProposals())), response.Msg.GetIncompleteCause()}
 		for index, message := range response.Msg.GetProposals() {
-			if proposals[index], err = c.readProposal(ctx, registry, message); err != nil {
-				return nil, err
+			if list.proposals[index], err = c.readProposal(ctx, registry, message); err != nil {
+				return list, err
 			}
 		}
-		return proposals, nil
+		return list, nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("list roster proposals: %w", err)
+	} else if list.incompleteCause != "" {
+		return list.proposals, fmt.Errorf("%w: %s", ErrProposalsIncomplete, list.incompleteCause)
 	}
-	return proposals, nil
+	return list.proposals, nil
 }
 
 // ApproveRoster signs roster as the next version, with the identity key of a

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
@@ -39,4 +40,16 @@ func TestKeyperAddressIsProposedToARestartedRegistryWithoutKeypers(t *testing.T)
 		require.NoError(t, err)
 		require.Len(t, proposal.Approvals, index+1)
 	}
+
+	proposals, err := connection.ListRosterProposals(ctx)
+	require.ErrorIs(t, err, client.ErrProposalsIncomplete)
+	require.Len(t, proposals, 1)
+	for _, keyper := range keypers {
+		keyper.Start()
+	}
+	wait.UntilEvery(t, devnettest.ScrapeInterval, func() error {
+		proposals, err = connection.ListRosterProposals(ctx)
+		return err
+	})
+	require.Len(t, proposals, 1)
 }

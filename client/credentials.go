@@ -140,7 +140,7 @@ func (e *Exchange) RevokeCredential(ctx context.Context, id CredentialID) error 
 // identity key it is one of the threshold of approvals that replace a lost or stolen root.
 // It succeeds once a majority of each market's voting gateways has stored the change, and may be repeated until then.
 func (c *Client) RotateRootKey(ctx context.Context, key ed25519.PrivateKey, next network.Identity) (RosterProposal, error) {
-	if _, err := c.ListRosterProposals(ctx); err != nil {
+	if _, err := c.ListRosterProposals(ctx); err != nil && !errors.Is(err, ErrProposalsIncomplete) {
 		return RosterProposal{}, err
 	}
 	chain := c.GetChain()

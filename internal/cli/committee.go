@@ -45,7 +45,7 @@ func newCommitteeProposeCommand() *cobra.Command {
 		if err := errors.Join(err, refuseZeroFlags(command, "threshold")); err != nil {
 			return err
 		}
-		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
+		if _, _, err := listProposals(command, s); err != nil {
 			return err
 		}
 		if command.Flags().Changed("proof-version") {
@@ -66,6 +66,16 @@ func newCommitteeProposeCommand() *cobra.Command {
 	})
 }
 
+// listProposals prints a note instead of failing if the list may be incomplete, because a change of the keypers' addresses needs it then.
+func listProposals(command *cobra.Command, s *session) (_ []client.RosterProposal, isComplete bool, _ error) {
+	proposals, err := s.client.ListRosterProposals(s.ctx)
+	if errors.Is(err, client.ErrProposalsIncomplete) {
+		printNote(command, "warning: %v", err)
+		return proposals, false, nil
+	}
+	return proposals, err == nil, err
+}
+
 func approveRoster(s *session, roster *network.Roster) error {
 	proposal, err := s.client.ApproveRoster(s.ctx, s.key, roster)
 	if err != nil {
@@ -81,7 +91,7 @@ func newCommitteeApproveCommand() *cobra.Command {
 		if err := network.DecodeHex("roster hash", hash[:], []byte(arguments[0])); err != nil {
 			return err
 		}
-		proposals, err := s.client.ListRosterProposals(s.ctx)
+		proposals, isComplete, err := listProposals(command, s)
 		if err != nil {
 			return err
 		}
@@ -96,6 +106,9 @@ func newCommitteeApproveCommand() *cobra.Command {
 				return printProposal(s, client.RosterProposal{RosterChange: change, Hash: hash, Committed: true})
 			}
 		}
+		if !isComplete {
+			return fmt.Errorf("the registry cannot tell yet whether roster %s is proposed; try again once it reaches the keypers", hash)
+		}
 		return fmt.Errorf("roster %s is neither proposed nor committed", hash)
 	})
 }
@@ -103,7 +116,7 @@ func newCommitteeApproveCommand() *cobra.Command {
 func newCommitteeStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the current roster, when its keypers take over, and the pending proposals", Args: cobra.NoArgs}
 	return attachSession(command, sessionFlags{timeout: defaultTimeout, spansMarkets: true}, func(s *session, _ []string) error {
-		proposals, err := s.client.ListRosterProposals(s.ctx)
+		proposals, isComplete, err := listProposals(command, s)
 		if err != nil {
 			return err
 		}
@@ -113,6 +126,9 @@ func newCommitteeStatusCommand() *cobra.Command {
 			return err
 		}
 		outputs, text := make([]proposalOutput, len(proposals)), ""
+		if !isComplete {
+			text = ", and perhaps more"
+		}
 		for index, proposal := range proposals {
 			if outputs[index], err = describeProposal(s.client.GetChain(), proposal); err != nil {
 				return err
@@ -123,8 +139,9 @@ func newCommitteeStatusCommand() *cobra.Command {
 			Roster     *network.Roster `json:"roster"`
 			RosterHash network.Hash    `json:"roster_hash"`
 			takeover
-			Proposals []proposalOutput `json:"proposals"`
-		}{roster, roster.ComputeHash(), effect, outputs},
+			Proposals       []proposalOutput `json:"proposals"`
+			MayBeIncomplete bool             `json:"may_be_incomplete,omitempty"`
+		}{roster, roster.ComputeHash(), effect, outputs, !isComplete},
 			"roster version %d: %d keypers (threshold %d), %d registry nodes, %d gateways\n%s\n%d pending proposals%s",
 			roster.Version, len(roster.Keypers), roster.Threshold, len(roster.Registries), len(roster.ListAllMembers(network.RoleGateway)),
 			effect, len(proposals), text)
@@ -139,7 +156,7 @@ func newCommitteeExportCommand() *cobra.Command {
 	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")
 	return attachSession(command, sessionFlags{timeout: defaultTimeout, spansMarkets: true}, func(s *session, _ []string) error {
 		// Any node may lag, but the registry's answer is linearizable.
-		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
+		if _, _, err := listProposals(command, s); err != nil {
 			return err
 		}
 		history := descriptor.NewRosterHistory(s.client.GetChain())

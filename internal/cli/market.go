@@ -90,7 +90,7 @@ func newMarketCreateCommand() *cobra.Command {
 		if err := descriptor.AssignMarket(gateways, name); err != nil {
 			return err
 		}
-		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
+		if _, _, err := listProposals(command, s); err != nil {
 			return err
 		}
 		chain := s.client.GetChain()
@@ -141,7 +141,7 @@ func newMarketRetireCommand() *cobra.Command {
 	}
 	isForced := command.Flags().Bool("discard-bids", false, "remove a retiring market whatever bids its gateways may still hold")
 	return attachSession(command, approverFlags, func(s *session, arguments []string) error {
-		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
+		if _, _, err := listProposals(command, s); err != nil {
 			return err
 		}
 		chain, name := s.client.GetChain(), arguments[0]

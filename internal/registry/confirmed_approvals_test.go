@@ -25,18 +25,19 @@ func (c *fixture) buildThresholdChange() network.Roster {
 	return roster
 }
 
-// listApprovalCounts returns a count for each pending proposal in the first answer of n.
+// listApprovalCounts returns a count for each pending proposal in the first answer of n that claims to be complete.
 func (c *fixture) listApprovalCounts(n *testNode) (counts []int) {
 	c.t.Helper()
 	client := n.newRosterClient()
 	c.WaitUntil("a list of the proposals", func() bool {
 		response, err := client.ListRosterProposals(c.t.Context(), connect.NewRequest(&tuvalov1.ListRosterProposalsRequest{}))
-		if err == nil {
-			for _, proposal := range response.Msg.GetProposals() {
-				counts = append(counts, len(proposal.GetChange().GetApprovals()))
-			}
+		if err != nil || response.Msg.GetIncompleteCause() != "" {
+			return false
 		}
-		return err == nil
+		for _, proposal := range response.Msg.GetProposals() {
+			counts = append(counts, len(proposal.GetChange().GetApprovals()))
+		}
+		return true
 	})
 	return counts
 }

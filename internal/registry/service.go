@@ -251,8 +251,9 @@ func (s *server) ListRosterProposals(ctx context.Context, _ *connect.Request[tuv
 		return nil, convertError(err)
 	}
 	// After a failure the list may lack approvals until the keypers return. A change of their addresses needs it meanwhile.
+	response := &tuvalov1.ListRosterProposalsResponse{}
 	if err := s.termChecks.waitForTerm(ctx, s.group.GetStatus().Term); err != nil {
-		s.runtime.Log.Debug("the proposals are listed without the keypers' copies", "error", err)
+		response.IncompleteCause = err.Error()
 	}
 	var proposals []*schedule.Proposal
 	chain := readState(s.machine, func(state *schedule.State) *network.Chain {
@@ -262,7 +263,7 @@ func (s *server) ListRosterProposals(ctx context.Context, _ *connect.Request[tuv
 	if err := s.follower.GetConfirmedSchedule().WaitForRoster(ctx, chain.GetLatestRoster().Version); err != nil {
 		return nil, convertError(err)
 	}
-	response := &tuvalov1.ListRosterProposalsResponse{RosterVersion: chain.GetLatestRoster().Version}
+	response.RosterVersion = chain.GetLatestRoster().Version
 	for _, proposal := range proposals {
 		description, err := describeProposal(chain, proposal)
 		if err != nil {

@@ -388,8 +388,11 @@ type ListRosterProposalsResponse struct {
 	// The latest committed roster version.
 	RosterVersion uint64            `protobuf:"varint,1,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	Proposals     []*RosterProposal `protobuf:"bytes,2,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Empty unless the node could not compare its log with the keypers' copies. The answer may then
+	// lack acknowledged approvals, and so a proposal or a committed version. The text says why.
+	IncompleteCause string `protobuf:"bytes,3,opt,name=incomplete_cause,json=incompleteCause,proto3" json:"incomplete_cause,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListRosterProposalsResponse) Reset() {
@@ -434,6 +437,13 @@ func (x *ListRosterProposalsResponse) GetProposals() []*RosterProposal {
 		return x.Proposals
 	}
 	return nil
+}
+
+func (x *ListRosterProposalsResponse) GetIncompleteCause() string {
+	if x != nil {
+		return x.IncompleteCause
+	}
+	return ""
 }
 
 type RequestDkgRequest struct {
@@ -722,10 +732,11 @@ const file_tuvalo_v1_registry_proto_rawDesc = "" +
 	"\bapproval\x18\x02 \x01(\v2\x19.tuvalo.v1.RosterApprovalR\bapproval\"N\n" +
 	"\x15ApproveRosterResponse\x125\n" +
 	"\bproposal\x18\x01 \x01(\v2\x19.tuvalo.v1.RosterProposalR\bproposal\"\x1c\n" +
-	"\x1aListRosterProposalsRequest\"}\n" +
+	"\x1aListRosterProposalsRequest\"\xa8\x01\n" +
 	"\x1bListRosterProposalsResponse\x12%\n" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x127\n" +
-	"\tproposals\x18\x02 \x03(\v2\x19.tuvalo.v1.RosterProposalR\tproposals\"\x13\n" +
+	"\tproposals\x18\x02 \x03(\v2\x19.tuvalo.v1.RosterProposalR\tproposals\x12)\n" +
+	"\x10incomplete_cause\x18\x03 \x01(\tR\x0fincompleteCause\"\x13\n" +
 	"\x11RequestDkgRequest\"~\n" +
 	"\x12RequestDkgResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
