@@ -43,7 +43,8 @@ type machine struct {
 	disk                   *simdisk.Disk
 	syncDelay, clockOffset time.Duration
 	// process is nil while the node is down.
-	process   *process
+	process *process
+	// startedAt is the end of the last setup, from which a node counts its uptime. A slow disk delays that by many syncs.
 	startedAt time.Time
 
 	// isReserved is set while a step controls the process.
@@ -135,6 +136,7 @@ func (m *machine) runServer(ctx context.Context, config node.Config, running *pr
 	}
 	return node.Run(ctx, m.Role, config, env, func(runtime *node.Runtime) error {
 		running.metrics, _ = runtime.Metrics.(prometheus.Gatherer)
+		defer func() { m.startedAt = time.Now() }()
 		return cli.NodeSetups[m.Role](runtime)
 	})
 }
