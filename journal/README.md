@@ -358,8 +358,10 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Restored gateways of the old version call an upgraded survivor unreachable](bugs/old-version-misses-an-upgraded-survivor.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
 - [In a long outage, one stream exhausted nginx's connections](bugs/outage-exhausts-a-proxy.md)
+- [With proof version 2, exports fell ever further behind their stream](bugs/pending-exports-fell-behind.md)
 - [A lagging registry node dropped a keyper's post](bugs/post-dropped-by-a-lagging-node.md)
 - [A named market could fail every large request for proofs](bugs/proof-batches-on-slow-links.md)
+- [Approvers of proof version 2 were not told that it stops older clients](bugs/proof-version-approval.md)
 - [A recovery changes the signers of a proof that no survivor holds (no fix exists)](bugs/proofs-after-a-recovery.md)
 - [Node 26 could not use a TLS proxy at an IP address](bugs/proxy-address-as-server-name.md)
 - [A proxy's JSON error counted as a node's answer](bugs/proxy-errors.md)

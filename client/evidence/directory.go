@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/outputfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -26,6 +28,8 @@ const (
 	proofTimeout = time.Second
 	// maxVersionCount bounds the exports of one round. Each recovery of the gateways can add one.
 	maxVersionCount = 100
+	// maxConcurrentExports overlaps the requests, checks and syncs of pending rounds. One at a time can be slower than the rounds arrive.
+	maxConcurrentExports = 8
 
 	marketFileName       = ".market"
 	pendingDirectoryName = ".pending"
@@ -167,16 +171,27 @@ func (d *Directory) Flush(ctx context.Context) error {
 			return err
 		}
 		isEmpty := true
+		exports, exportContext := errgroup.WithContext(ctx)
+		exports.SetLimit(maxConcurrentExports)
 		for _, entry := range entries {
 			var round network.Round
 			if _, err := fmt.Sscanf(entry.Name()+"\n", pendingNameFormat+"\n", &round, new([]byte), new(bool)); err != nil || !entry.Type().IsRegular() {
 				continue // It is a temporary file, or a user's.
 			}
 			isEmpty = false
-			path := filepath.Join(directory, entry.Name())
-			if err := d.completeExport(ctx, round, path); err != nil {
-				return fmt.Errorf("complete the export in %s: %w; to go on without it, move that file away", path, err)
+			exports.Go(func() error {
+				path := filepath.Join(directory, entry.Name())
+				if err := d.completeExport(exportContext, round, path); err != nil {
+					return fmt.Errorf("complete the export in %s: %w; to go on without it, move that file away", path, err)
+				}
+				return nil
+			})
+			if exportContext.Err() != nil {
+				break
 			}
+		}
+		if err := exports.Wait(); err != nil {
+			return err
 		}
 		if isEmpty {
 			d.hasBacklog.Store(false)

@@ -142,9 +142,9 @@ func newCommitteeStatusCommand() *cobra.Command {
 			Proposals       []proposalOutput `json:"proposals"`
 			MayBeIncomplete bool             `json:"may_be_incomplete,omitempty"`
 		}{roster, roster.ComputeHash(), effect, outputs, !isComplete},
-			"roster version %d: %d keypers (threshold %d), %d registry nodes, %d gateways\n%s\n%d pending proposals%s",
+			"roster version %d: %d keypers (threshold %d), %d registry nodes, %d gateways, proof version %d\n%s\n%d pending proposals%s",
 			roster.Version, len(roster.Keypers), roster.Threshold, len(roster.Registries), len(roster.ListAllMembers(network.RoleGateway)),
-			effect, len(proposals), text)
+			max(roster.ProofVersion, 1), effect, len(proposals), text)
 	})
 }
 
@@ -178,6 +178,7 @@ type proposalOutput struct {
 	AwaitsExchange      bool                    `json:"awaits_exchange"`
 	NewExchange         network.Identity        `json:"new_exchange,omitzero"`
 	NewProofVersion     uint32                  `json:"new_proof_version,omitzero"`
+	StopsOlderClients   bool                    `json:"stops_older_clients,omitzero"`
 	MarketChanges       []string                `json:"market_changes,omitempty"`
 }
 
@@ -199,6 +200,9 @@ func describeProposal(chain *network.Chain, proposal client.RosterProposal) (pro
 	}
 	if next.ProofVersion != current.ProofVersion {
 		output.NewProofVersion = max(next.ProofVersion, 1)
+		output.StopsOlderClients = !slices.ContainsFunc(chain.GetChangesAfter(0), func(change network.RosterChange) bool {
+			return change.Roster.Version < next.Version && change.Roster.ProofVersion != 0
+		})
 	}
 	for _, vote := range proposal.Approvals {
 		if int(vote.Index) < len(current.Keypers) {
@@ -232,6 +236,9 @@ func (p proposalOutput) String() string {
 	}
 	if p.NewProofVersion != 0 {
 		fmt.Fprintf(&text, "  use proof version %d for the rounds of later epochs\n", p.NewProofVersion)
+	}
+	if p.StopsOlderClients {
+		fmt.Fprintf(&text, "  warning: from its commit on, clients and nodes from before proof version %d stop working for good, also for old rounds\n", p.NewProofVersion)
 	}
 	if p.RequiredKeyperCount > 0 {
 		fmt.Fprintf(&text, "  approved by %d of the required %d keypers: %s\n", len(p.Approvers), p.RequiredKeyperCount, strings.Join(p.Approvers, " "))

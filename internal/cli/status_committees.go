@@ -93,7 +93,7 @@ func listCommittees(chain *network.Chain, servingVersion uint64, reports []clien
 		if err != nil {
 			return committees
 		}
-		if roster.Threshold == previous.Threshold && slices.Equal(roster.Keypers, previous.Keypers) {
+		if hasSameCommittee(roster, &previous) {
 			continue
 		}
 		isServing := version == servingVersion

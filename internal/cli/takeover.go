@@ -19,6 +19,8 @@ type takeover struct {
 	TriggerTime time.Time     `json:"takeover_time,omitzero"`
 	Scheduled   bool          `json:"takeover_scheduled,omitzero"`
 	hasRelease  bool
+	// newProofVersion is 0 unless the roster differs from the serving one in that version, and has the same committee.
+	newProofVersion uint32
 }
 
 // findTakeover walks the schedule from the latest release, because only a
@@ -46,6 +48,9 @@ func findTakeover(s *session, roster *network.Roster) (result takeover, err erro
 		version := entry.Epoch.Roster.Version
 		if result.Scheduled = version >= firstVersion; isFirst {
 			result.ServingVersion = version
+			if serving := entry.Epoch.Roster; serving.ProofVersion != roster.ProofVersion && hasSameCommittee(serving, roster) {
+				result.newProofVersion = max(roster.ProofVersion, 1)
+			}
 		}
 		if result.Scheduled && result.Round == latest {
 			return takeover{InEffect: true, ServingVersion: version}, nil
@@ -64,11 +69,15 @@ func findCommitteeVersion(chain *network.Chain, roster *network.Roster) uint64 {
 	version := roster.Version
 	for ; version > 0; version-- {
 		previous, err := chain.GetRoster(version - 1)
-		if err != nil || previous.Threshold != roster.Threshold || previous.ProofVersion != roster.ProofVersion || !slices.Equal(previous.Keypers, roster.Keypers) {
+		if err != nil || previous.ProofVersion != roster.ProofVersion || !hasSameCommittee(previous, roster) {
 			break
 		}
 	}
 	return version
+}
+
+func hasSameCommittee(a, b *network.Roster) bool {
+	return a.Threshold == b.Threshold && slices.Equal(a.Keypers, b.Keypers)
 }
 
 func (t takeover) String() string {
@@ -78,6 +87,9 @@ func (t takeover) String() string {
 	when := "no earlier than " + describeRound(t.Round, t.TriggerTime) + ", if their DKG succeeds"
 	if t.Scheduled {
 		when = "at " + describeRound(t.Round, t.TriggerTime)
+	}
+	if t.newProofVersion != 0 {
+		return fmt.Sprintf("proof version %d applies %s", t.newProofVersion, when)
 	}
 	if !t.hasRelease {
 		return "no round is released yet; its keypers start " + when

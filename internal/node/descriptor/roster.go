@@ -83,6 +83,9 @@ func DeriveProofVersion(chain *network.Chain, version uint32) (*network.Roster, 
 	case 1:
 		next.ProofVersion = 0
 	case network.BatchedProofVersion:
+		if chain.Genesis.GetBatchSize() == 1 {
+			return nil, fmt.Errorf("proof version %d would only stop older clients: at a period of %s, each batch has one round", version, chain.Genesis.GetPeriod())
+		}
 		next.ProofVersion = version
 	default:
 		return nil, fmt.Errorf("proof version is %d, expected 1 or %d", version, network.BatchedProofVersion)

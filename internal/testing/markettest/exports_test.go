@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
@@ -92,5 +93,39 @@ func TestExportingStreamGoesOnWhileTheDefaultMarketIsDown(t *testing.T) {
 	requireSuccess(t, cluster, "round audit evidence/0000000000/round-%d.jsonl --receipt receipt.json --require-anchor --market bonds", receipt.Round)
 	for round := receipt.Round + 1; round < receipt.Round+5; round++ {
 		requireSuccess(t, cluster, "round audit evidence/0000000000/round-%d.jsonl --market bonds", round)
+	}
+}
+
+// With proof version 2 every round is pending first, so the completion must keep up with ten rounds a second on a slow disk.
+func TestSlowExportDoesNotDelayOtherPendingRounds(t *testing.T) {
+	t.Parallel()
+	const roundCount = 4
+	cluster, gateway := startTwoMarkets(t)
+	gateway.Kill()
+	receipt, _ := runAuction(t, cluster, "bonds")
+	line := fmt.Sprintf("round stream --market bonds --from %d --cursor cursor.json --export-dir evidence --key exchange.key", receipt.Round)
+	stream := startStream(t, cluster, line)
+	for range roundCount + 1 {
+		stream.readRound()
+	}
+	stream.kill()
+
+	// Each export waits for this lock with its temporary file complete.
+	subdirectory := cluster.Join("evidence", "0000000000")
+	lock := flock.New(subdirectory, flock.SetFlag(os.O_RDONLY))
+	require.NoError(t, lock.Lock())
+	defer lock.Close()
+	require.NoError(t, gateway.Start())
+	startStream(t, cluster, line)
+	wait.Until(t, wait.NewCheck("a temporary file for each pending round", func() bool {
+		entries, _ := os.ReadDir(subdirectory)
+		return len(entries) >= roundCount
+	}))
+	require.NoError(t, lock.Unlock())
+	for round := receipt.Round; round < receipt.Round+roundCount; round++ {
+		wait.Until(t, func() error {
+			_, err := runCommand(t, cluster, "", "round audit %s/round-%d.jsonl --market bonds", subdirectory, round)
+			return err
+		})
 	}
 }
