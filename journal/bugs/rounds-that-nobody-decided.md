@@ -14,6 +14,17 @@ so only that follower could vouch for the rounds. But only a leader asked the re
 
 **Fix.** Each gateway asks about every round that it can vouch for. The test then passed 180 runs of 180. No test forces that order.
 
+## In the middle of a registry outage
+
+The node simulation reported `undecided_round` in about one seed of 64. A plan that only cut the power of two registry nodes and wiped or restored two others did so in 6 seeds of 20.
+
+**Wrong guess.** Three nodes were thought to have lost their records. In both seeds that were traced, the inquiry had enough of them, but every gateway stated the margin as the round's lead.
+
+**Cause.** The first trigger after an outage can be an old one. The leader then closed the next round ahead of its trigger, as it does at a cutoff, although that round had been due for seconds.
+Such a close shows nothing to an inquiry.
+
+**Fix.** A round that is overdue by the registry's clocks closes only after its trigger. The first 12 seeds of that plan then passed, of which 4 had failed. Only the condition has a test of its own.
+
 ## At a network's start
 
 `TestFirstRoundsOfANetworkAreDecided` failed in 27 of 120 runs on an otherwise idle machine.

@@ -68,6 +68,12 @@ func (c *Clock) findRoundDueWithin(lead time.Duration) (last network.Round, wait
 	return c.cutoff.FindLastRound(c.follower.GetChain().Genesis, lead, latest.GetRound(), registrysync.GetUptime())
 }
 
+func (c *Clock) isOverdue(round network.Round) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.cutoff.IsOverdue(c.follower.GetChain().Genesis, round, registrysync.GetUptime())
+}
+
 // EstimateTime returns the registry's current time, if any clock query has been answered.
 func (c *Clock) EstimateTime() (now time.Time, found bool) {
 	c.mutex.Lock()

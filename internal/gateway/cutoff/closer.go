@@ -41,7 +41,8 @@ func (c *Closer) Run(ctx context.Context, triggers <-chan struct{}) error {
 		changed := c.Log.WatchProgress()
 		last, wait := c.Clock.FindLastRound()
 		latest, receivedAt := c.Follower.GetTrigger()
-		if c.Group.IsRebuilding() {
+		// An overdue round can get no anchor. Only a close that follows its trigger shows that to an anchor.Inquiry.
+		if c.Group.IsRebuilding() || c.Clock.isOverdue(last) {
 			last = latest.GetRound()
 		}
 		if triggered, closed := latest.GetRound(), c.Log.GetProgress().ClosedThrough; closed < last {

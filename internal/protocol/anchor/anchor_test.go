@@ -159,6 +159,7 @@ func TestCutoffFollowsTheRegistrysClocksWithinItsLimit(t *testing.T) {
 		return last
 	}
 	require.Equal(t, round, findLast(margin, time.Hour), "no estimate")
+	require.False(t, cutoff.IsOverdue(genesis, round, time.Hour), "no estimate")
 
 	// The query starts at the trigger time of round. The nearest node is 30 s fast, and the others are 40 ms away.
 	query := trigger.NewClockQuery(&genesis.Roster)
@@ -177,6 +178,8 @@ func TestCutoffFollowsTheRegistrysClocksWithinItsLimit(t *testing.T) {
 	require.Equal(t, round+1, findLast(margin, 840*time.Millisecond))
 	require.Equal(t, round+1, findLast(margin, time.Hour), "no further trigger")
 	require.Equal(t, round, findLast(0, time.Hour))
+	require.False(t, cutoff.IsOverdue(genesis, round+1, uptime+1040*time.Millisecond+trigger.ClockTolerance))
+	require.True(t, cutoff.IsOverdue(genesis, round+1, uptime+1041*time.Millisecond+trigger.ClockTolerance))
 }
 
 func TestFirstRoundHasACutoff(t *testing.T) {

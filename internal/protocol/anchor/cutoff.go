@@ -39,6 +39,12 @@ func (c *Cutoff) EstimateTime(uptime time.Duration) (now time.Time, found bool) 
 	return best.Wall.Add(uptime - best.Received), true
 }
 
+// IsOverdue reports whether the trigger time of round has certainly passed at uptime.
+func (c *Cutoff) IsOverdue(genesis *network.Genesis, round network.Round, uptime time.Duration) bool {
+	now, hasEstimate := c.EstimateTime(uptime)
+	return hasEstimate && now.Sub(genesis.GetTriggerTime(round)) > trigger.ClockTolerance
+}
+
 // FindLastRound returns the highest round that should be closed at uptime, and
 // the time until the next cutoff. The caller also asks again after each trigger.
 func (c *Cutoff) FindLastRound(genesis *network.Genesis, margin time.Duration, triggered network.Round, uptime time.Duration) (last network.Round, wait time.Duration) {
