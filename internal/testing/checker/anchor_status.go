@@ -95,12 +95,13 @@ func (c *checker) hasRunningGatewayMajority(since Instant) bool {
 }
 
 // isKnownToCloseLate reports whether a round is due too long after the start of a registry outage
-// to close before its trigger, and a majority of the gateways has been running since before its cutoff.
+// to close before its trigger, and a majority of the gateways has been running since before the outage.
+// A gateway that starts during the outage cannot catch up, and so does not see the close.
 func (c *checker) isKnownToCloseLate(due Instant) bool {
 	maxLead := c.CutoffMargin + time.Duration(c.Genesis.PeriodMillis)*time.Millisecond + c.ClockTolerance
 	return slices.ContainsFunc(c.Outages, func(registry Outage) bool {
 		return registry.WithoutRegistry && registry.Start.Add(maxLead) < due && due < registry.End.Add(-c.ClockTolerance) &&
-			c.hasRunningGatewayMajority(due.Add(-c.CutoffMargin-startDelay)) &&
+			c.hasRunningGatewayMajority(registry.Start.Add(-startDelay)) &&
 			!slices.ContainsFunc(c.GatewayOutages, func(gateways Outage) bool { return registry.End <= gateways.Start }) &&
 			!slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool { return due <= max(recovery.StartedAt, recovery.LeaderAt).Add(startDelay) })
 	})

@@ -105,10 +105,10 @@ func TestRoundsWithinARegistryOutageMustBeDecidedUnlessTheGatewaysRestart(t *tes
 	}
 	c.Restarts[c.Gateways[0]], c.Restarts[c.NonVoters[0]] = end, end
 	require.False(t, c.mayStayUndecided(12), "a minority of the voters has restarted")
-	c.Restarts[c.Gateways[1]] = c.GetTriggerTime(12)
-	require.True(t, c.mayStayUndecided(12), "a majority has restarted since the cutoff")
-	require.False(t, c.mayStayUndecided(19), "a majority has been running since before the cutoff")
-	delete(c.Restarts, c.Gateways[1])
+	c.Restarts[c.Gateways[1]] = start
+	require.True(t, c.mayStayUndecided(12), "a majority has restarted in the outage")
+	c.Restarts[c.Gateways[1]] = start.Add(-startDelay - 1)
+	require.False(t, c.mayStayUndecided(12), "a majority has been running since before the outage")
 	c.GatewayOutages = []Outage{{Start: end, End: end + 1}}
 	require.True(t, c.mayStayUndecided(12))
 }

@@ -45,6 +45,7 @@ type machine struct {
 	// process is nil while the node is down.
 	process *process
 	// startedAt is the end of the last setup, from which a node counts its uptime. A slow disk delays that by many syncs.
+	// A gateway has started only once its replica has caught up, because it states no lead of an earlier close.
 	startedAt time.Time
 
 	// isReserved is set while a step controls the process.

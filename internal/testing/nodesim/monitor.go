@@ -40,6 +40,9 @@ func (s *simulation) pollNode(member *machine) {
 	if polled.status = nil; err == nil {
 		polled.status = response.Msg.GetStatus()
 	}
+	if member.Role == network.RoleGateway && polled.status.GetRaftState() == "recovering" {
+		member.startedAt = time.Now()
+	}
 	if member.Role == network.RoleGateway && member.isLeader() {
 		s.pollGeneration(ctx, member)
 	}
