@@ -168,7 +168,7 @@ test("a receipt that was signed with others is checked", async () => {
 });
 
 test("a receipt for a bid that its round lacks is evidence against the gateway", async () => {
-  const forged = { ...receipt, bid_hash: "ab".repeat(32) };
+  const forged = { ...receipt, bid_hash: "ab".repeat(32), received_at: undefined, path: undefined };
   const domain = Buffer.from("tuvalo/receipt/v1");
   const names = ["round", "epoch", "trader", "bid_id", "bid_hash", "gateway", "roster_version"];
   const { network_id: networkId } = await (await fetch(`${gateway.url}/live/state.json`)).json();
