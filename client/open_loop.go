@@ -112,6 +112,17 @@ func newOpening(e *Exchange, scope bidScope, entry *network.ScheduleEntry, round
 
 func (o *opening) isUrgent() bool { return o.isLive && time.Since(o.triggerTime) < urgentDuration }
 
+// getPreparationDelay returns the time for which a future round starts no work, because the preceding trigger has just passed.
+// Fetching and decoding its bids would take the cores from the round that is being opened.
+func (o *opening) getPreparationDelay() time.Duration {
+	if o.isDue() || o.throttle.isOldest() {
+		return 0
+	}
+	period := o.exchange.client.genesis.GetPeriod()
+	sinceTrigger := period - time.Until(o.triggerTime)%period
+	return min(period/3, stagingLead) - sinceTrigger
+}
+
 // isDue reports whether waiting for more bids, to make larger requests, could delay the round.
 func (o *opening) isDue() bool {
 	return o.roundKey.Get() != nil || time.Until(o.triggerTime) <= stagingLead
@@ -197,6 +208,9 @@ func (o *opening) handleEvents(ctx context.Context, isDone func() bool) error {
 func (o *opening) advance(ctx context.Context) time.Duration {
 	o.startWatches(ctx)
 	allowed := o.throttle.allowance.Load()
+	if delay := o.getPreparationDelay(); delay > 0 {
+		return delay
+	}
 	o.fetcher.addParts(ctx, allowed.byteCount)
 	hasAllBids := o.bidSet != nil && o.bidSet.BidCount == uint64(len(o.table.bids))
 	if allowed.mayDeriveKeys {
