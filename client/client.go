@@ -90,6 +90,7 @@ type Client struct {
 	sealers          sealerCache
 	encapsulations   encapsulationCache
 	bidHashes        bidHashCache
+	settlements      settlements
 	auctions         auctionCache
 	triggers         triggerTracker
 	cutoffs          cutoffTracker

@@ -22,3 +22,13 @@ func (e *Exchange) SuspendWorkersExcept(names ...string) {
 		record.keyProfiles.suspendProfiles(time.Hour)
 	}
 }
+
+// CountUnsettledBids returns the number of bids that wait to learn whether their round holds them.
+func (c *Client) CountUnsettledBids() (count int) {
+	c.settlements.mutex.Lock()
+	defer c.settlements.mutex.Unlock()
+	for _, shared := range c.settlements.rounds {
+		count += int(shared.waitingCount.Load())
+	}
+	return count
+}

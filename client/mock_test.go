@@ -40,6 +40,8 @@ type mockNetwork struct {
 	exchange *client.Exchange
 	trader   ed25519.PrivateKey
 	bids     []mockBid
+	// inclusionBids, if set, replaces bids in the answers of GetInclusion.
+	inclusionBids []client.OpenedBid
 	// editValues, if set, can change or refuse a gateway's pairing values.
 	editValues func(gatewayIndex int, values []byte) error
 
@@ -277,9 +279,13 @@ func (n *mockNode) SubmitBids(ctx context.Context, request *connect.Request[tuva
 }
 
 func (n *mockNode) GetInclusion(ctx context.Context, request *connect.Request[tuvalov1.GetInclusionRequest]) (*connect.Response[tuvalov1.GetInclusionResponse], error) {
+	bids := n.network.inclusionBids
+	if bids == nil {
+		bids = n.network.getMockBids()
+	}
 	inclusion := proof.Inclusion{
-		Root:   n.network.signRoot(n.network.Gateways[n.index].Key, network.Round(request.Msg.GetRound()), n.network.getMockBids()),
-		Leaves: buildTree(n.network.getMockBids()).Prove(network.Hash(request.Msg.GetBidHash())),
+		Root:   n.network.signRoot(n.network.Gateways[n.index].Key, network.Round(request.Msg.GetRound()), bids),
+		Leaves: buildTree(bids).Prove(network.Hash(request.Msg.GetBidHash())),
 	}
 	return connect.NewResponse(applyFault(ctx, n.network, convert.EncodeInclusion(inclusion))), nil
 }

@@ -85,7 +85,7 @@ func hasRefusalReason(err error) bool {
 
 // resubmitIfIncluded settles a bid of a due round that an earlier copy may have stored. The query has only its hash.
 func (c bidScope) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
-	isIncluded, inclusion, err := c.fetchInclusion(ctx, sealed.Round, sealed.ComputeHash(), true)
+	isIncluded, root, err := c.settleBid(ctx, sealed.Round, sealed.ComputeHash())
 	// The absence of another market's bid from this market's round says nothing.
 	if chain := c.getBidChain(); !isIncluded && sealed.VerifySignature(chain.MarketID) != nil {
 		return nil, &RefusalError{Reason: ErrBadSignature, Message: fmt.Sprintf("the bid is not signed for market %q; it was not sent", chain.GetMarketName())}
@@ -96,7 +96,7 @@ func (c bidScope) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*
 		return nil, err
 	case err != nil:
 		return nil, &UnknownOutcomeError{Bid: sealed, Cause: fmt.Errorf("it was not sent after its trigger time, but an earlier copy may have been stored: %w", err)}
-	case !isIncluded && inclusion.Root.MayBeIncomplete:
+	case !isIncluded && root.MayBeIncomplete:
 		return nil, &UnknownOutcomeError{Bid: sealed, Cause: fmt.Errorf("%w: round %d lacks the bid, but may have opened with it before a recovery", ErrIncomplete, sealed.Round)}
 	case !isIncluded:
 		return nil, &RefusalError{Reason: ErrTooLate, Message: fmt.Sprintf("round %d has closed without this bid; it was not sent after its trigger time", sealed.Round)}

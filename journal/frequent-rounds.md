@@ -54,6 +54,13 @@ The cost: with cores of its own, a gateway's receipts during a large round take 
 
 Parts of 32 values instead of 64 took 2.5 ms off the third row's median.
 
+A trace of single tasks showed two more losses. The client decoded the next round's points just as the key arrived; it now starts no such work for a third of a period after a trigger.
+And the kernel often left two or three woken threads on one core for milliseconds. Waking each on a core of its own gained too little, and was not kept. Split, as median / p90 of 70 to 80 rounds:
+
+| Neither | The client waits | And the gateways' threads are placed | And the client's |
+|---|---|---|---|
+| 32.6 / 37 | **30.2 / 35** | 29.1 / 35 | 28.7 / 34 |
+
 A later run compared the code's rule with halving at a wait of three times the CPU time, and with no limit. Split, all three gave 31 / 35 or 36.
 Shared, with six rounds of 8,000 bids each, their receipts were 78 / 101, 68 / 109 and 88 / 117. The first two still had one pause of 17 and 33 ms, so the rule makes pauses shorter and does not remove them.
 
@@ -88,8 +95,28 @@ Together they left 9.0 ms. The shares are from one profile, and the changes were
 A gateway also held back every key of a backlog until its last round was released, to leave the cores to the keypers. With 6,000 rounds the first ones would then miss
 [promise 8](../docs/promises.md), and release and opening could not overlap. That wait now ends 2 s after the backlog's start. Test: `releasedriver.TestKeysOfALongBacklogStopYieldingWithinTheOpeningDeadline`.
 
+## Overload
+
+Three gateways with one core each took 15,000 bids/s, about their capacity, and then 75,000 from four SDK clients, with reused encapsulations. Each bid was sent 150 to 550 ms before its trigger.
+
+| | Acknowledged in 4 s of overload, thousands | Runs that broke a promise |
+|---|---|---|
+| Before | 0, 0 | 2 of 2. Rounds opened up to 8 s late, and no bid was acknowledged in the seconds afterwards |
+| Late bids of a full batch are refused unchecked | 41, 0, and 26 at 90,000 bids/s | 1 of 3 |
+| And the queue sheds after 25 ms instead of 100; not kept | 13 | 1 of 1 |
+| Late bids, and the SDK shares a round's hashes | 22, 33, 41 | 0 of 3 |
+
+The last row's gateways took 35, 59 and 60 thousand in 4 s before the overload, so the goal of 90% is missed. A gateway keeps 15% of its time idle, and a tenth of the bids are still too late.
+
+The checks of late bids were my first guess, and only a part of the cause. The clients had 2,600 requests in flight, ten times their limit of batches.
+By the code, each bid that is unanswered at its trigger makes one `GetInclusion` call, which costs far more than a refusal and so makes more bids late. No profile of a collapsed gateway confirms that.
+A released client still makes these calls, and a gateway does not limit their rate.
+
 ## What was not changed
 
 - **The client's CPU after the trigger.** `BenchmarkVerifiedRound` gives 12.9 µs a bid with AVX-512, without HTTP. Over a third of it is the check's multiplications, and a quarter decompression. No step has a cheap gain.
 - **A gateway's CPU with one bid per request.** Five gateways took 3,000 bids/s on 2,000 connections without TLS, at about 650 µs a bid including the fixed cost. The profile is flat: system calls 19%,
   HTTP/2 outside the handlers 17% with its share of those, signatures and receipts 10%, growing the handlers' stacks 5%, points 3% and reading `/proc/stat` 2%. The goal of 250 µs needs another HTTP server.
+
+Not measured: a backlog of 6,000 rounds, `round open` and `round audit` after these changes, and the scenarios for four markets, the closing round and overload at their devnet scale.
+`round stream --export-dir` saves one round after another, and took 39 ms for each small one on a busy machine, so it limits a replay.

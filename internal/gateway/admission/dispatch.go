@@ -103,6 +103,9 @@ func (a *Admitter) Run(ctx context.Context) error {
 		}
 		maxWeight, _ := a.getDispatchLimits()
 		outcomes := a.queue.takeBatch(time.Now(), maxWeight)
+		if len(outcomes) >= fullBatchBids {
+			outcomes = shedLateBids(outcomes, a.GetTiming().CutoffRound, budget.headroom.getDeficit() > 0)
+		}
 		if len(outcomes) == 0 {
 			releaseCore(0)
 			continue

@@ -92,3 +92,18 @@ func TestFullQueueRefusesOnlyTheFlowThatFillsIt(t *testing.T) {
 	}
 	require.False(t, isRefused(flowKey{trader: network.Identity{1}}))
 }
+
+func TestOnlyAnOverloadShedsLateBidsUnchecked(t *testing.T) {
+	for _, step := range []struct {
+		lacksHeadroom bool
+		queueTime     time.Duration
+		isShed        bool
+	}{{false, -time.Hour, false}, {true, -time.Hour, true}, {false, time.Hour, true}} {
+		late, timely := newOutcomes(newUnsignedBid(t, 0, 1, 256), 1)[0], newOutcomes(newUnsignedBid(t, 0, 2, 256), 1)[0]
+		late.request.arrivedAt, timely.request.arrivedAt = time.Now().Add(-step.queueTime), time.Now().Add(-step.queueTime)
+		remaining := shedLateBids([]*Outcome{late, timely}, 1, step.lacksHeadroom)
+		require.Contains(t, remaining, timely)
+		require.Equal(t, step.isShed, len(remaining) == 1, "%+v", step)
+		require.Equal(t, step.isShed, late.Verdict == bidlog.VerdictOverloaded, "%+v", step)
+	}
+}

@@ -3,11 +3,13 @@ package admission
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
@@ -38,6 +40,18 @@ func (a *Admitter) GetIntake() Intake {
 		intake.IsShedding, intake.IsLimited = age < fullDuration, age < limitedDuration
 	}
 	return intake
+}
+
+// shedLateBids refuses, unchecked, the bids of a full batch that have missed their cutoff in an overload, and returns the others.
+// Their checks would make the next bids late too, until the gateway admitted none.
+func shedLateBids(outcomes []*Outcome, cutoffRound network.Round, lacksHeadroom bool) []*Outcome {
+	return slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
+		isShed := outcome.Sealed.Round <= cutoffRound && (lacksHeadroom || time.Since(outcome.request.arrivedAt) > maxOverloadDelay)
+		if isShed {
+			outcome.decide(bidlog.VerdictOverloaded, "") // reviewShedBids explains it.
+		}
+		return isShed
+	})
 }
 
 // reviewShedBids changes the verdict of each shed bid that was stored before its request's arrival, or whose round has closed.
