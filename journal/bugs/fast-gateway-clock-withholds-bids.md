@@ -12,6 +12,7 @@
 | Every trigger's age comes from the registry's clocks | Five calls per node and round |
 | **An estimate above 250 ms is lowered to the upper bound of the registry's clocks** | Chosen. The bound is never early, and a punctual trigger causes no call |
 
-The estimate can still be too high for the one round trip of that query, or while no registry majority answers.
+**Still open.** The estimate is too high for the round trip of that query, and while no registry majority answers; a client keeps what it was told. Seed 18 of the simulation at e0c91455 still shows an age that is 2.2 s too high.
+Repeating a failed query made that seed pass, but its trace suggested that the change had only reordered the events, so it was dropped.
 
 **Test.** `recoverytest.TestStartedGatewayWithAFastClockReportsTheTrueAgeOfItsTrigger` failed before, with an age of a whole period.
