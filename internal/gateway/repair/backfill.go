@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 func (s *Repairer) runBackfill(ctx context.Context) error {
@@ -87,20 +88,29 @@ type backfillPass struct {
 func (s *Repairer) runPass(ctx context.Context, missing segment.Rounds, failed *failureSet) bool {
 	pass := &backfillPass{repairer: s, failed: failed, deadline: time.Now().Add(maxPassDuration)}
 	pass.workers.SetLimit(workerCount)
+	pass.repairSpans(ctx, missing)
+	return !pass.isCutShort.Load()
+}
+
+// repairSpans fetches several archive segments ahead, so that small rounds do not wait for a round trip in each span.
+func (p *backfillPass) repairSpans(ctx context.Context, missing segment.Rounds) {
 	var spans errgroup.Group
 	spans.SetLimit(workerCount)
+	lastStarted := make(chan struct{})
+	close(lastStarted)
 	for archive := range iterateSpans(missing) {
-		if pass.isCutShort.Load() {
+		if p.isCutShort.Load() {
 			break
 		}
+		newerStarted, started := lastStarted, make(chan struct{})
+		lastStarted = started
 		spans.Go(func() error {
-			pass.repairSpan(ctx, archive)
+			p.repairSpan(ctx, archive, newerStarted, started)
 			return nil
 		})
 	}
 	_ = spans.Wait() // No goroutine of either group returns an error.
-	_ = pass.workers.Wait()
-	return !pass.isCutShort.Load()
+	_ = p.workers.Wait()
 }
 
 // iterateSpans yields, newest first, each archive segment that is missing or describes a missing round.
@@ -119,8 +129,9 @@ func iterateSpans(missing segment.Rounds) iter.Seq[segment.ID] {
 	}
 }
 
-// repairSpan repairs an archive segment, then its small rounds in batches, and then each remaining round.
-func (p *backfillPass) repairSpan(ctx context.Context, archive segment.ID) {
+// repairSpan repairs an archive segment, and then its rounds, newest first and the small ones in batches.
+// It starts no round before newerStarted is closed, and closes started once each round has had a worker.
+func (p *backfillPass) repairSpan(ctx context.Context, archive segment.ID, newerStarted <-chan struct{}, started chan<- struct{}) {
 	s := p.repairer
 	listMissingRounds := func() roundset.Set { return s.store.GetMissing().Bids.IntersectRange(archive.GetRounds()) }
 	var tasks sync.WaitGroup
@@ -128,21 +139,40 @@ func (p *backfillPass) repairSpan(ctx context.Context, archive segment.ID) {
 	p.startRepair(ctx, &tasks, archive)
 	tasks.Wait()
 	// The repair of an archive segment also completes its rounds without bids.
-	if rounds := listMissingRounds(); rounds.Count() > 1 && !p.isCutShort.Load() {
-		batches, _ := s.store.PlanRepairBatches(archive, rounds, s.sources.getBatchSize()) // Each round's repair meets that error too.
-		for _, batch := range batches {
-			p.startTask(ctx, &tasks, func() {
-				if wakeup.Sleep(ctx, computePause(s.config.Genesis, time.Now())) {
-					s.fetchBatch(ctx, batch)
-					batch.MarkRepaired()
-				}
-			})
-		}
-		tasks.Wait()
+	rounds := listMissingRounds()
+	var batches []*segment.Batch
+	if rounds.Count() > 1 && !p.isCutShort.Load() && len(s.listBatchSources()) > 0 {
+		batches, _ = s.store.PlanRepairBatches(archive, rounds, s.sources.getBatchSize()) // Each round's repair meets that error too.
 	}
+	batchByRound := map[network.Round]*segment.Batch{}
+	for _, batch := range batches {
+		for _, pending := range batch.ListPending() {
+			batchByRound[pending.Round] = batch
+		}
+	}
+	<-newerStarted
+	for id := range (segment.Rounds{Bids: rounds}).All() {
+		if batch := batchByRound[id.Round]; batch == nil {
+			p.startRepair(ctx, &tasks, id)
+		} else if len(batches) > 0 && batch == batches[0] {
+			batches = batches[1:]
+			p.startBatch(ctx, &tasks, batch)
+		}
+	}
+	close(started)
+	tasks.Wait()
 	for id := range (segment.Rounds{Bids: listMissingRounds()}).All() {
 		p.startRepair(ctx, &tasks, id)
 	}
+}
+
+func (p *backfillPass) startBatch(ctx context.Context, tasks *sync.WaitGroup, batch *segment.Batch) {
+	p.startTask(ctx, tasks, func() {
+		if wakeup.Sleep(ctx, computePause(p.repairer.config.Genesis, time.Now())) {
+			p.repairer.fetchBatch(ctx, batch)
+			batch.MarkRepaired()
+		}
+	})
 }
 
 func (p *backfillPass) startRepair(ctx context.Context, tasks *sync.WaitGroup, id segment.ID) {

@@ -41,9 +41,54 @@ func TestBackfillPausesAroundEachTrigger(t *testing.T) {
 	require.Zero(t, computePause(genesis, genesis.GetTriggerTime(1).Add(-time.Hour)))
 }
 
-func TestNewestRoundsComeFirst(t *testing.T) {
+func TestNewestSpansComeFirst(t *testing.T) {
 	missing := segment.Rounds{Bids: roundset.New(1024, 1026), Archive: roundset.New(3073, 4096)}
 	require.Equal(t, []segment.ID{segment.GetArchiveID(3073), segment.GetArchiveID(1025), segment.GetArchiveID(1)}, slices.Collect(iterateSpans(missing)))
+}
+
+func TestNewestRoundsComeFirst(t *testing.T) {
+	// Rounds 1 to 6 and 8 are small enough for a batch, whose call names round 1. Round 1025 starts the second span.
+	for isOutdated, expected := range map[bool][]network.Round{false: {1027, 1026, 1025, 9, 1, 7}, true: {1027, 1026, 1025, 9, 8, 7, 6, 5, 4, 3, 2, 1}} {
+		g := newTestGroup(t, 10)
+		g.settleRound(7, unbatchedBidCount)
+		g.settleRound(8, 1)
+		for _, round := range []network.Round{9, 1025, 1026, 1027} {
+			g.settleRound(round, unbatchedBidCount)
+		}
+		g.addMembers(1)
+		g.members[0].isOutdated = isOutdated
+		wiped, mesh := g.addWipedMember()
+		pass := &backfillPass{repairer: wiped.service, failed: &failureSet{}, deadline: time.Now().Add(time.Hour)}
+		pass.workers.SetLimit(1) // The calls then have the order in which their tasks start.
+		pass.repairSpans(t.Context(), wiped.History.GetMissing())
+		require.True(t, wiped.History.GetMissing().IsEmpty())
+		var actual []network.Round
+		for index, id := range mesh.requestedIDs {
+			if id.Kind == segment.KindBids {
+				require.Contains(t, mesh.requestedIDs[:index], segment.GetArchiveID(id.Round))
+				actual = append(actual, id.Round)
+			}
+		}
+		require.Equal(t, expected, slices.Compact(actual), "isOutdated is %t", isOutdated)
+	}
+}
+
+func TestNewestBatchComesFirst(t *testing.T) {
+	g := newTestGroup(t, 10)
+	g.addMembers(1)
+	wiped, _ := g.addWipedMember()
+	require.NoError(t, wiped.repairArchive())
+	records, err := g.Leader.History.ReadChunk(segment.GetBidsID(1), 0, minChunkSize)
+	require.NoError(t, err)
+	batches, err := wiped.History.PlanRepairBatches(archiveID, wiped.History.GetMissing().Bids, 2*uint64(len(records)))
+	require.NoError(t, err)
+	var rounds []network.Round
+	for _, batch := range batches {
+		for _, pending := range batch.ListPending() {
+			rounds = append(rounds, pending.Round)
+		}
+	}
+	require.Equal(t, []network.Round{5, 6, 3, 4, 1, 2}, rounds)
 }
 
 func TestCallsGoToTheLeastBusySourceThatWorks(t *testing.T) {
@@ -70,6 +115,7 @@ type unreachablePeer struct {
 
 func (unreachablePeer) ListReplicas() []network.Identity            { return []network.Identity{{}, {1}} }
 func (unreachablePeer) CheckMember(network.Identity) error          { return nil }
+func (unreachablePeer) GetWireLevel(network.Identity) int           { return transport.WireLevel }
 func (unreachablePeer) HasUnappliedEntries() bool                   { return false }
 func (unreachablePeer) ApplyCommittedAtPeers(context.Context) error { return nil }
 

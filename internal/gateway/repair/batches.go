@@ -23,10 +23,14 @@ func (s *Repairer) serveBatch(data []byte) ([]byte, error) {
 	return s.store.ReadRounds(rounds)
 }
 
+func (s *Repairer) listBatchSources() []network.Identity {
+	return slices.DeleteFunc(s.listPeers(), func(peer network.Identity) bool { return s.config.Mesh.GetWireLevel(peer) < batchWireLevel })
+}
+
 // fetchBatch asks one member after another for the rounds that are still pending. It reports no failure,
 // because the caller goes on to fetch each remaining round by itself, which can also combine damaged copies.
 func (s *Repairer) fetchBatch(ctx context.Context, batch *segment.Batch) {
-	candidates := slices.DeleteFunc(s.listPeers(), func(peer network.Identity) bool { return s.config.Mesh.GetWireLevel(peer) < batchWireLevel })
+	candidates := s.listBatchSources()
 	for pending := batch.ListPending(); len(pending) > 0 && len(candidates) > 0 && ctx.Err() == nil; pending = batch.ListPending() {
 		source, _ := s.sources.acquire(candidates)
 		candidates = slices.DeleteFunc(candidates, func(other network.Identity) bool { return other == source })

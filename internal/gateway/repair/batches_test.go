@@ -2,47 +2,103 @@ package repair
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
-	"sync/atomic"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// backfillWipedMember adds a member without history, and returns it after one pass with the number of its calls for history.
-func (g *testGroup) backfillWipedMember() (wiped *testMember, callCount int) {
+// addWipedMember adds a member without history, whose calls for history the mesh records.
+func (g *testGroup) addWipedMember() (*testMember, *recordingMesh) {
 	replica := g.AddReplica()
 	require.NoError(g.t, replica.Directory.RequireFormat(segment.PackFormat))
 	replica.InstallSnapshot(g.Leader)
 	g.connectMember(replica)
-	wiped = g.members[len(g.members)-1]
-	mesh := &countingMesh{Mesh: wiped}
+	wiped := g.members[len(g.members)-1]
+	mesh := &recordingMesh{Mesh: wiped}
 	wiped.service.config.Genesis, wiped.service.config.Mesh = g.Chain.Genesis, mesh
+	return wiped, mesh
+}
+
+// backfillWipedMember adds a member without history, and returns it after one pass with the number of its calls for history.
+func (g *testGroup) backfillWipedMember() (wiped *testMember, callCount int) {
+	wiped, mesh := g.addWipedMember()
 	var failed failureSet
-	for !wiped.service.runPass(g.t.Context(), replica.History.GetMissing(), &failed) {
+	for !wiped.service.runPass(g.t.Context(), wiped.History.GetMissing(), &failed) {
 	}
 	require.NoError(g.t, failed.lastError)
-	require.True(g.t, replica.History.GetMissing().IsEmpty())
-	replica.History.SetFetcher(nil)
-	return wiped, int(mesh.callCount.Load())
+	require.True(g.t, wiped.History.GetMissing().IsEmpty())
+	wiped.History.SetFetcher(nil)
+	return wiped, len(mesh.requestedIDs)
 }
 
-type countingMesh struct {
+type recordingMesh struct {
 	replication.Mesh
-	callCount atomic.Int64
+	mutex sync.Mutex
+	// requestedIDs has the segment of each call for history. That of a batch is its oldest round.
+	requestedIDs []segment.ID
 }
 
-func (m *countingMesh) Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error) {
+func (m *recordingMesh) Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error) {
 	if kind == transport.KindFetchHistory {
-		m.callCount.Add(1)
+		var header chunkRequest
+		if _, err := binary.Decode(request, binary.BigEndian, &header); err != nil {
+			return nil, err
+		}
+		m.mutex.Lock()
+		m.requestedIDs = append(m.requestedIDs, header.ID)
+		m.mutex.Unlock()
 	}
 	return m.Mesh.Call(ctx, to, kind, request)
+}
+
+// unbatchedBidCount bids of bid.MaxPayloadSize make a round too large for a batch.
+const unbatchedBidCount = minChunkSize / bid.MaxPayloadSize * 3 / 2
+
+// settleRound adds a settled round whose bids have distinct receipt times.
+func (g *testGroup) settleRound(round network.Round, bidCount int) (submissions []*bidlog.Submission) {
+	var hashes []network.Hash
+	encapsulation := g.NewSealer(round).Encapsulate(g.DeriveKey("trader"))
+	for index := range bidCount {
+		submission := g.Seal(encapsulation, bid.NewID(), make([]byte, bid.MaxPayloadSize))
+		submission.ArrivedAt = proof.ReceiptTime(1000*int(round) + index)
+		submissions, hashes = append(submissions, submission), append(hashes, submission.Hash)
+		g.Submit(submission)
+	}
+	g.CloseRounds(round, round)
+	g.sets[round] = proof.ComputeBidSet(round, hashes)
+	require.NoError(g.t, g.Leader.SettleRounds(g.t.Context(), []proof.BidSet{g.sets[round]}))
+	return submissions
+}
+
+func TestBackfillKeepsReceiptTimes(t *testing.T) {
+	g := newTestGroup(t, 10)
+	batched, unbatched := g.settleRound(settledRoundCount+1, 2), g.settleRound(settledRoundCount+2, unbatchedBidCount)
+	g.addMembers(1)
+	wiped, _ := g.backfillWipedMember()
+	g.members[0].isDown = true
+	require.NoError(t, wiped.History.GetIndex().IndexRounds(t.Context()))
+	for _, submissions := range [][]*bidlog.Submission{batched, unbatched} {
+		for index, submission := range submissions {
+			bodies, err := wiped.ReadBodies(submission.Sealed.Round, []uint64{uint64(index)})
+			require.NoError(t, err)
+			require.Equal(t, submission.ArrivedAt, bodies[0].ReceivedAt)
+			lookup, err := wiped.LookupBid(t.Context(), submission.Sealed.Trader, submission.Sealed.ID)
+			require.NoError(t, err)
+			require.Equal(t, submission.ArrivedAt, lookup.Record.ReceivedAt)
+		}
+	}
 }
 
 func TestSmallRoundsTakeOneCallUnlessThePeerIsOutdated(t *testing.T) {
@@ -91,12 +147,12 @@ func TestSnapshotPrefetchesSmallRoundsInOneCall(t *testing.T) {
 	g.addMembers(1)
 	g.connectMember(g.AddReplica())
 	joining := g.members[1]
-	mesh := &countingMesh{Mesh: joining}
+	mesh := &recordingMesh{Mesh: joining}
 	joining.service.config.Mesh = mesh
 	require.NoError(t, g.Leader.View(func(state pebble.Reader) error {
 		return joining.service.PrepareSnapshot(t.Context(), state, joining.ListReplicas())
 	}))
-	require.EqualValues(t, 2, mesh.callCount.Load())
+	require.Len(t, mesh.requestedIDs, 2)
 	g.members[0].isDown = true
 	joining.InstallSnapshot(g.Leader)
 	joining.requireBidSets()
