@@ -35,3 +35,6 @@ requester never records can be chosen again after a second rollback. Each needs 
 **Tests.** `recoverytest.TestRestoreOfCopiesFromJustBeforeAnAcknowledgementIsDetected` and
 `replication.TestRolledBackVotersFenceWhatTheyMayHaveForgottenBeforeTheyElectALeader`. The first version of the former passed without the
 fix, probably because with rounds of 200 ms a report of a later close followed the copy. It now uses rounds of 5 s.
+Later it passed without the fix again. It killed the registry nodes first, and the first disconnection made the gateway report its position to the others.
+With the gateway killed first, 8 of 8 cases fail without the fix. `recoverytest.TestNoReceiptPrecedesTheWriteOfEitherWitness` depends on no such race: it blocks a witness's
+writes, and covers both [the leader's notices](../leader-confirms.md) and a gateway's own confirmation.

@@ -56,6 +56,8 @@ func TestRestoreOfCopiesFromJustBeforeAnAcknowledgementIsDetected(t *testing.T) 
 			require.NoError(t, r.recordBid(r.ctx, 100))
 			backup := r.copyRunningGateways()
 			write()
+			// A running gateway would report its position when the first registry node disconnects.
+			killNodes(r.gateways...)
 			// The registry nodes lose what they have not written.
 			r.restartNodes(r.GetNodes(network.RoleGateway, network.RoleRegistry), func(node *devnet.Node) {
 				if node.Role == network.RoleGateway {
