@@ -53,7 +53,7 @@ func (s *recoveryService) checkSource(survey replication.ReplicaSetStatus, ignor
 	case len(survey.Unreachable) > 0 && !ignoreUnreachable:
 		return s.newUnreachableError(survey)
 	case len(survey.Outdated) > 0:
-		return fmt.Errorf("upgrade %s first: its version cannot join a rebuilt group", s.formatNames(survey.Outdated...))
+		return errors.New(s.describeOutdated(survey))
 	case !isNewest:
 		return fmt.Errorf("%s has a newer replica than this node; run the command there", s.formatNames(survey.Newest))
 	}
@@ -63,6 +63,10 @@ func (s *recoveryService) checkSource(survey replication.ReplicaSetStatus, ignor
 func (s *recoveryService) newUnreachableError(survey replication.ReplicaSetStatus) error {
 	return fmt.Errorf("no answer from %s, which may hold newer data; start them, or pass --ignore-unreachable",
 		s.formatNames(survey.Unreachable...))
+}
+
+func (s *recoveryService) describeOutdated(survey replication.ReplicaSetStatus) string {
+	return fmt.Sprintf("upgrade %s first: its version cannot join a rebuilt group", s.formatNames(survey.Outdated...))
 }
 
 // describePending names the members that run without reporting a replica.

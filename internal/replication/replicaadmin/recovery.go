@@ -171,6 +171,16 @@ func (s *recoveryService) describeLoss(survey replication.ReplicaSetStatus) stri
 	if survey.IsPending {
 		return situation + "; " + s.describePending(survey)
 	}
+	if survey.Newest != s.runtime.Self {
+		// Only the newest replica knows whether a removed node takes part in the rebuilt group.
+		survey.Outdated = slices.DeleteFunc(slices.Clone(survey.Outdated), func(member network.Identity) bool {
+			return slices.ContainsFunc(s.listRemovedMembers(), func(removed replication.RemovedMember) bool { return removed.Identity == member })
+		})
+	}
+	if len(survey.Outdated) > 0 {
+		// Every recovery is refused until then, also the automatic one from a rollback.
+		return situation + "; " + s.describeOutdated(survey)
+	}
 	if len(survey.Unreachable) == 0 && survey.Newest == s.runtime.Self && s.isDiscardRequired.Load() {
 		return fmt.Sprintf(`%s, and the last recovery found rounds without an intact copy; restore their files, or run "tuvalo admin recover --discard-lost-rounds" at %s`,
 			situation, target)

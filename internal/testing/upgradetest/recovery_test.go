@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,4 +85,29 @@ func upgradeRecoveredGroup(t *testing.T, oldDirectory string) {
 			"--key", n.Join(devnet.ExchangeKeyFileName), "--json", "--timeout", "2m")
 		require.Contains(t, opened, fmt.Sprintf(`"payload":"%x"`, bid.payload))
 	}
+}
+
+func TestStatusAdvisesTheUpgradeThatARecoveryNeeds(t *testing.T) {
+	n := startNetwork(t, *previousDirectory, devnet.Options{
+		KeyperCount: 1, RegistryCount: 1, GatewayCount: 3, Period: 250 * time.Millisecond, EpochDuration: 5 * time.Second,
+	})
+	gateways := n.GetNodes(network.RoleGateway)
+	outdated := gateways[2]
+	n.upgradeNodes(append(n.GetNodes(network.RoleKeyper, network.RoleRegistry), gateways[:2]...)...)
+	n.submitBid(4)
+	runConcurrently(gateways[1:], (*devnet.Node).Stop)
+	for _, node := range gateways[1:] {
+		require.NoError(t, os.RemoveAll(node.Config.DataDirectory))
+		require.NoError(t, node.Start())
+	}
+	for _, upgraded := range gateways[:2] {
+		wait.Until(t, wait.NewCheck("the advice of "+upgraded.Name, func() bool {
+			problem, _ := devnettest.FetchAdminPage(n.ctx, upgraded, "/readyz")
+			return strings.Contains(problem, "lost their data; upgrade "+outdated.Name+" first")
+		}))
+	}
+	outdated.Stop()
+	outdated.Command[0] = gateways[0].Command[0]
+	require.NoError(t, outdated.Start())
+	n.recoverGateways(*currentDirectory)
 }
