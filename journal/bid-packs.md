@@ -77,7 +77,11 @@ Small rounds still backfill below 1 Gbit/s. With 100,000 rounds, the layout with
 ## Tests that changed
 
 Tests that deleted or damaged a round's file now use package `segmenttest`. The full-disk test left one inode, because its batch needed three files. It now needs one, so the test leaves none.
-The node simulation lets only a minority damage files in `history/bids/`; before, that limit was per file.
+The node simulation at first let only a minority damage any file in `history/bids/`. A second reader found that weaker than the earlier limit per round.
+It now maps the damaged bytes of a pack to their rounds, so a majority can again damage different rounds.
+The test of the backfill's order had been reduced to the order of the spans. With the order of the calls checked again, it failed: all batches of a span came
+before its newest large round. Eight spans also shared the workers equally. Now only the archive segments are fetched ahead, and rounds start newest first.
+In three alternating runs of `BenchmarkHistory` on busy cores, batches gave 13,707, 14,620 and 12,157 rounds/s before that change, and 19,724, 13,762 and 13,309 after it.
 The test of a power loss during the migration from format 1 missed its window once, on overloaded cores: the copying had ended before the kill. It passed twice when run alone.
 
 ## Receipt times

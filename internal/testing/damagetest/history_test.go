@@ -18,6 +18,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	nodeconfig "github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -76,6 +77,40 @@ func TestHistorySurvivesDamageAndTheLossOfEveryDisk(t *testing.T) {
 		a.settleBids(1)
 	}
 	a.requireSameBids()
+}
+
+func TestEachGatewayRepairsAnotherRoundOfOnePack(t *testing.T) {
+	a := startAuction(t, devnet.Options{RegistryCount: 1})
+	gateways := a.cluster.GetNodes(network.RoleGateway)
+	for len(a.opened) < len(gateways) {
+		a.settleBids(3)
+	}
+	rounds := slices.Sorted(maps.Keys(a.opened))
+	findRound := func(index int) segmenttest.StoredRound {
+		return segmenttest.FindRound(vfs.Default, gateways[index].Config.DataDirectory, rounds[index])
+	}
+	for _, node := range gateways {
+		node.Stop()
+	}
+	var originals [][]byte
+	for index := range gateways {
+		stored := findRound(index)
+		originals = append(originals, stored.Data)
+		require.Equal(t, ".pack", filepath.Ext(stored.Path))
+		pack, err := os.ReadFile(stored.Path)
+		require.NoError(t, err)
+		// The node simulation limits its damage by these paths.
+		position := bytes.Index(pack, stored.Data[:256])
+		expectedPath := filepath.Join(gateways[index].Config.DataDirectory, segment.GetBidsID(rounds[index]).String())
+		require.Equal(t, []string{expectedPath}, segmenttest.ListSegmentPaths(vfs.Default, stored.Path, position-1, position+256))
+		require.Contains(t, segmenttest.ListSegmentPaths(vfs.Default, stored.Path, 0, 1), expectedPath)
+		require.NoError(t, stored.Overwrite(0, make([]byte, len(stored.Data))))
+	}
+	a.startNodes(gateways...)
+	a.requireSameBids()
+	for index, node := range gateways {
+		wait.Until(t, wait.NewCheck("the repair at "+node.Name, func() bool { return bytes.Equal(originals[index], findRound(index).Data) }))
+	}
 }
 
 // startOldVersion runs the tuvalo at oldBinary, and also returns the path of the current version.

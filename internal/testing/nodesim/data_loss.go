@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simdisk"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -66,26 +67,26 @@ func (s *simulation) drawLoss(current *step) diskChange {
 func drawDamage(current *step, kinds ...simdisk.Damage) diskChange {
 	fileShare, kind := drawElement(current.random, 0.05, 0.2, 0.5), drawElement(current.random, kinds...)
 	return func(member *machine) string {
-		paths := member.disk.DamageFiles(kind, func(path string) bool {
-			return current.random.Float64() < fileShare && member.group.allowDamage(member, path)
+		intact := member.disk.Clone()
+		intact.EndReadErrors()
+		paths := member.disk.DamageFiles(kind, func(path string, start, end int64) bool {
+			return current.random.Float64() < fileShare &&
+				(!strings.Contains(path, "/history/") || member.group.allowDamage(member, segmenttest.ListSegmentPaths(intact, path, int(start), int(end))))
 		})
 		fmt.Fprintf(member.log, "%s in %s\n", kind, paths)
 		return fmt.Sprintf("with %s in %d files", kind, len(paths))
 	}
 }
 
-// allowDamage lets only a minority damage its copy of a history segment. Segments have no parity, and nothing is promised for a record without an intact copy.
-func (g *group) allowDamage(member *machine, path string) bool {
-	if !strings.Contains(path, "/history/") {
-		return true
+// allowDamage lets only a minority damage its copy of each history segment, so a majority can damage different rounds of one pack.
+// Segments have no parity, and nothing is promised for a record without an intact copy.
+func (g *group) allowDamage(member *machine, segmentPaths []string) bool {
+	for _, path := range segmentPaths {
+		if !g.hasQuorum(func(other *machine) bool { return other != member && !slices.Contains(other.damagedSegments, path) }) {
+			return false
+		}
 	}
-	if strings.Contains(path, "/history/bids/") {
-		path = "bids" // A round can be in a pack at one gateway, and in a file of its own at another.
-	}
-	if !g.hasQuorum(func(other *machine) bool { return other != member && !slices.Contains(other.damagedSegments, path) }) {
-		return false
-	}
-	member.damagedSegments = append(member.damagedSegments, path)
+	member.damagedSegments = append(member.damagedSegments, segmentPaths...)
 	return true
 }
 

@@ -70,6 +70,29 @@ func findInPack(fileSystem vfs.FS, packPath string, round network.Round) StoredR
 	return stored
 }
 
+// ListSegmentPaths names the segments that depend on the bytes from offset start to end of a history file.
+// A round in a pack has the path of the file that it would otherwise have, because another gateway may store it there.
+func ListSegmentPaths(fileSystem vfs.FS, filePath string, start, end int) (paths []string) {
+	if path.Ext(filePath) != ".pack" {
+		return []string{filePath}
+	}
+	data := readFile(fileSystem, filePath)
+	// A chunk is taken to end at the next salt, because earlier damage may have changed its size.
+	for position := 0; position+headerSize <= len(data); {
+		next := len(data)
+		if distance := bytes.Index(data[position+headerSize:], data[:saltSize]); distance >= 0 {
+			next = position + headerSize + distance
+		}
+		// Without an index, every round depends on the file header.
+		if position > 0 && (start < headerSize || start < next && position < end) {
+			round := network.Round(binary.BigEndian.Uint64(data[position+saltSize:]))
+			paths = append(paths, path.Join(path.Dir(filePath), path.Base(segment.GetBidsID(round).String())))
+		}
+		position = next
+	}
+	return slices.Compact(paths)
+}
+
 func readFile(fileSystem vfs.FS, filePath string) []byte {
 	file, err := fileSystem.Open(filePath)
 	if err != nil {

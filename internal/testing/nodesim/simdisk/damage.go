@@ -27,28 +27,44 @@ func (n *inode) visitTree(name string, visit func(name string, node *inode)) {
 	}
 }
 
-// DamageFiles damages each file whose path isSelected accepts, and returns the paths of those files.
-// It selects among the bytes that are not zero, because most of a preallocated file is unused.
-func (d *Disk) DamageFiles(kind Damage, isSelected func(path string) bool) (paths []string) {
+// DamageFiles draws the bytes from offset start to end that kind would affect in each file, and damages them if isSelected accepts them.
+// It returns the paths of the damaged files. It draws among the bytes that are not zero, because most of a preallocated file is unused.
+func (d *Disk) DamageFiles(kind Damage, isSelected func(path string, start, end int64) bool) (paths []string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.root.visitTree("", func(name string, node *inode) {
-		if len(node.blocks) > 0 && isSelected(name) {
-			node.damageBlock(kind, slices.Sorted(maps.Keys(node.blocks))[rand.N(len(node.blocks))])
+		if len(node.blocks) == 0 {
+			return
+		}
+		if start, end := node.drawRange(kind); isSelected(name, start, end) {
+			node.applyDamage(kind, start)
 			paths = append(paths, name)
 		}
 	})
 	return paths
 }
 
-func (n *inode) damageBlock(kind Damage, index int64) {
-	switch kind {
+func (n *inode) drawRange(kind Damage) (start, end int64) {
+	index := slices.Sorted(maps.Keys(n.blocks))[rand.N(len(n.blocks))]
+	switch start = index * blockSize; kind {
 	case FlippedBit:
-		damaged, offset := *n.blocks[index], rand.N(blockSize)
-		for damaged[offset] == 0 {
-			offset = rand.N(blockSize)
+		offset := rand.Int64N(blockSize)
+		for n.blocks[index][offset] == 0 {
+			offset = rand.Int64N(blockSize)
 		}
-		damaged[offset] ^= 1 << rand.N(8)
+		return start + offset, start + offset + 1
+	case LostEnd:
+		return start, n.size
+	default:
+		return start, start + blockSize
+	}
+}
+
+func (n *inode) applyDamage(kind Damage, start int64) {
+	switch index := start / blockSize; kind {
+	case FlippedBit:
+		damaged := *n.blocks[index]
+		damaged[start%blockSize] ^= 1 << rand.N(8)
 		n.setBlock(index, &damaged)
 	case ZeroedBlock:
 		n.setBlock(index, nil)

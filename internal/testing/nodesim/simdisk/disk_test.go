@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func selectAll(string) bool { return true }
+func selectAll(string, int64, int64) bool { return true }
 
 func writeFile(t *testing.T, disk *Disk, name, text string) vfs.File {
 	opened, err := disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
