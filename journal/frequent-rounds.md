@@ -112,11 +112,23 @@ The checks of late bids were my first guess, and only a part of the cause. The c
 By the code, each bid that is unanswered at its trigger makes one `GetInclusion` call, which costs far more than a refusal and so makes more bids late. No profile of a collapsed gateway confirms that.
 A released client still makes these calls, and a gateway does not limit their rate.
 
+## Each command
+
+Both versions' commands read released rounds from the same new devnet, with four keypers on the shared cores. One run each, in seconds, as c8ecc101 → now:
+
+| Bids | `round open` | `round stream` with exports | `round audit` |
+|---|---|---|---|
+| 11 | 0.04 → 0.04 | 0.06 → 0.06 | 0.02 → 0.03 |
+| 4,990 | 0.20 → 0.17 | 0.22 → 0.19 | 0.40 → 0.19 |
+| 500,306 | 8.2 → 8.1 | 9.1 → 10.0 | 7.6 → 7.5 |
+
+The large round took 6.2 s live. Its slower export was not traced.
+
 ## What was not changed
 
 - **The client's CPU after the trigger.** `BenchmarkVerifiedRound` gives 12.9 µs a bid with AVX-512, without HTTP. Over a third of it is the check's multiplications, and a quarter decompression. No step has a cheap gain.
 - **A gateway's CPU with one bid per request.** Five gateways took 3,000 bids/s on 2,000 connections without TLS, at about 650 µs a bid including the fixed cost. The profile is flat: system calls 19%,
   HTTP/2 outside the handlers 17% with its share of those, signatures and receipts 10%, growing the handlers' stacks 5%, points 3% and reading `/proc/stat` 2%. The goal of 250 µs needs another HTTP server.
 
-Not measured: a backlog of 6,000 rounds, `round open` and `round audit` after these changes, and the scenarios for four markets, the closing round and overload at their devnet scale.
+Not measured: a backlog of 6,000 rounds, and the scenarios for four markets, the closing round and overload at their devnet scale.
 `round stream --export-dir` saves one round after another, and took 39 ms for each small one on a busy machine, so it limits a replay.
