@@ -103,10 +103,10 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { watched.Store(watchConnection(info.Conn)) }}
 	request = request.WithContext(httptrace.WithClientTrace(request.Context(), trace))
 	applyUploadGate(request)
-	startedAt := time.Now()
+	startedAt, writtenCount := time.Now(), t.backlog.writtenCount.Load()
 	response, err := transport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusOK {
-		t.backlog.addAnsweredRequest(startedAt, max(request.ContentLength, 0))
+		t.backlog.addAnsweredRequest(startedAt, writtenCount, max(request.ContentLength, 0))
 		if conn := watched.Load(); conn != nil {
 			conn.addAnsweredRequest(time.Since(startedAt))
 		}

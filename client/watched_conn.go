@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/tls"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,8 @@ const (
 	// uplink is assumed to carry rateHeadroom times their rate, which covers their headers and hedges.
 	rateSampleDuration = time.Second
 	rateHeadroom       = 4
+	// smallWriteSize takes a quarter of maxIgnoredBacklog at minUplinkRate.
+	smallWriteSize = minUplinkRate / 4
 )
 
 // uplinkBacklog estimates how long written bytes can delay a ping. Connections share the uplink's queue.
@@ -32,12 +35,21 @@ type uplinkBacklog struct {
 	rate            float64
 	sampleStart     time.Time
 	sampleByteCount int64
+	// writtenCount counts the bytes of all connections. passedCount is its value at the start of the latest answered request.
+	writtenCount, passedCount atomic.Int64
 }
 
-// addAnsweredRequest notes that a node has received the byteCount bytes of a request that began at startedAt.
-func (b *uplinkBacklog) addAnsweredRequest(startedAt time.Time, byteCount int64) {
+// getSharedDelay bounds the wait of a ping that has none of its own connection's bytes before it.
+// An answered request has passed whatever the other connections wrote before its start.
+func (b *uplinkBacklog) getSharedDelay() time.Duration {
+	return time.Duration(min(b.writtenCount.Load()-b.passedCount.Load(), math.MaxInt32)) * time.Second / minUplinkRate
+}
+
+// addAnsweredRequest notes that a node has received the byteCount bytes of a request that began at startedAt and writtenCount.
+func (b *uplinkBacklog) addAnsweredRequest(startedAt time.Time, writtenCount, byteCount int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.passedCount.Store(max(b.passedCount.Load(), writtenCount))
 	elapsed := time.Since(b.sampleStart)
 	if elapsed < rateSampleDuration {
 		if !startedAt.Before(b.sampleStart) {
@@ -62,6 +74,7 @@ func (b *uplinkBacklog) resetRate() {
 }
 
 func (b *uplinkBacklog) addBytes(byteCount int) {
+	b.writtenCount.Add(int64(byteCount))
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	delay := max(time.Until(b.drainedAt), 0) + time.Duration(float64(byteCount)/max(b.rate, minUplinkRate)*float64(time.Second))
@@ -89,6 +102,11 @@ type watchedConn struct {
 	roundTripBound atomic.Int64
 	isClosed       atomic.Bool
 	watching       sync.Once
+	// lastUploadOffset is when the connection last had more than smallWriteSize written since a read, as a duration since dialedAt.
+	lastUploadOffset, unreadByteCount atomic.Int64
+	// sharedDelay is getSharedDelay at the first check after the ping at sharedDelayAt. Only checkSilence uses both.
+	sharedDelay   time.Duration
+	sharedDelayAt time.Time
 
 	// socket is the result of Options.Dial, which Conn wraps.
 	socket            net.Conn
@@ -104,6 +122,7 @@ func (c *watchedConn) Read(buffer []byte) (int, error) {
 	if count > 0 {
 		offset := int64(time.Since(c.dialedAt))
 		c.lastReadOffset.Store(offset)
+		c.unreadByteCount.Store(0)
 		c.roundTripBound.CompareAndSwap(0, offset)
 	}
 	return count, err
@@ -111,6 +130,9 @@ func (c *watchedConn) Read(buffer []byte) (int, error) {
 
 func (c *watchedConn) Write(buffer []byte) (int, error) {
 	c.backlog.addBytes(len(buffer))
+	if c.unreadByteCount.Add(int64(len(buffer))) > smallWriteSize {
+		c.lastUploadOffset.Store(int64(time.Since(c.dialedAt)) + 1)
+	}
 	count, err := c.Conn.Write(buffer)
 	c.writtenByteCount.Add(int64(count))
 	return count, err
@@ -128,6 +150,19 @@ func (c *watchedConn) addAnsweredRequest(duration time.Duration) {
 	}
 }
 
+// getPingDelay returns how long the ping at pingedAt may have to wait in the queue. Uploads to silent nodes
+// look like a backlog for as long as they are repeated, and must not keep the other dead connections open.
+func (c *watchedConn) getPingDelay(pingedAt time.Time) time.Duration {
+	delay, uploadOffset := c.backlog.getDelay(pingedAt), time.Duration(c.lastUploadOffset.Load())
+	if time.Until(pingedAt) > 0 || uploadOffset > 0 && pingedAt.Sub(c.dialedAt)-uploadOffset < maxPingTimeout {
+		return delay
+	}
+	if !c.sharedDelayAt.Equal(pingedAt) {
+		c.sharedDelay, c.sharedDelayAt = c.backlog.getSharedDelay(), pingedAt
+	}
+	return min(delay, c.sharedDelay)
+}
+
 // checkSilence closes the connection if the answer to its ping is overdue, and otherwise schedules the next check.
 func (c *watchedConn) checkSilence() {
 	if c.isClosed.Load() {
@@ -136,7 +171,7 @@ func (c *watchedConn) checkSilence() {
 	delay := pingInterval
 	if roundTrip := time.Duration(c.roundTripBound.Load()); roundTrip > 0 {
 		pingedAt := c.dialedAt.Add(time.Duration(c.lastReadOffset.Load()) + pingInterval)
-		delay = time.Until(pingedAt) + max(minPingTimeout, 3*roundTrip) + c.backlog.getDelay(pingedAt)
+		delay = time.Until(pingedAt) + max(minPingTimeout, 3*roundTrip) + c.getPingDelay(pingedAt)
 	}
 	if delay <= 0 {
 		c.backlog.resetRate()

@@ -63,3 +63,40 @@ func TestEarlierDelayDoesNotExtendThePingTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadToASilentNodeKeepsNoOtherDeadConnectionOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := &pipeListener{connections: make(chan net.Conn, 1), closed: make(chan struct{})}
+		server := &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
+		server.Protocols.SetUnencryptedHTTP2(true)
+		go server.Serve(listener) //nolint:errcheck // It ends with ErrServerClosed.
+		defer server.Close()
+		var generation atomic.Int32
+		httpClient := newHTTPClient(Options{Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+			wakeup.Sleep(ctx, time.Millisecond)
+			conn, err := listener.dial(ctx, protocol, address)
+			return droppableConn{conn, generation.Load(), &generation}, err
+		}})
+		upload := func(host string, byteCount int) error {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+host, bytes.NewReader(make([]byte, byteCount)))
+			response, err := httpClient.Do(request)
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		}
+		require.NoError(t, upload("gateway", 0))
+		generation.Add(1)
+		uploaded := make(chan error, 1)
+		go func() { uploaded <- upload("gateway", 256<<10) }()
+		synctest.Wait()
+		require.NoError(t, upload("keyper", 0))
+
+		generation.Add(1)
+		droppedAt := time.Now()
+		require.Error(t, upload("keyper", 0))
+		silence := time.Since(droppedAt)
+		require.Error(t, <-uploaded)
+		require.Less(t, silence, 3*time.Second)
+	})
+}

@@ -397,6 +397,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A restored registry denied scheduled rounds](bugs/restored-registry-denied-rounds.md)
 - [A restore of the gateways forgets a newer consumer](bugs/restore-forgets-a-consumer.md)
 - [A restored registry revived a replaced root key](bugs/restored-registry-revived-a-root-key.md)
+- [Uploads to silent gateways kept the Go SDK's other dead connections open](bugs/silent-gateways-keep-dead-connections-open.md)
 - [Retention ran while a round could not be opened](bugs/retention-during-outages.md)
 - [A gateway's longer retention was dropped](bugs/retention-of-lost-and-non-voting-gateways.md)
 - [A retiring market scanned rounds that never existed](bugs/retiring-market-scans-unscheduled-rounds.md)
