@@ -35,7 +35,7 @@ type inbound struct {
 
 // serve handles a connection from the peer, replacing its previous one on lane.
 func (p *peer) serve(conn connection, lane Lane) {
-	ctx, cancel := context.WithCancel(context.WithValue(p.ctx, callerLevelKey{}, conn.getLevel()))
+	ctx, cancel := context.WithCancel(p.ctx)
 	p.mutex.Lock()
 	if closePrevious := p.closeInbound[lane]; closePrevious != nil {
 		closePrevious()

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -60,16 +59,8 @@ func (p *peer) checkWireLevel(level int) error {
 	return err
 }
 
-type callerLevelKey struct{}
-
-// GetCallerWireLevel returns the wire level of the peer whose call is being handled with ctx, and 0 for any other context.
-func GetCallerWireLevel(ctx context.Context) int {
-	level, _ := ctx.Value(callerLevelKey{}).(int)
-	return level
-}
-
 // GetWireLevel returns the wire level of a connected peer, and 0 for any other. A peer's calls can
-// arrive before this node has connected to it, so their handlers need GetCallerWireLevel.
+// arrive before this node has connected to it.
 func (m *Mesh) GetWireLevel(peer network.Identity) int {
 	if current := m.getSession(peer); current != nil {
 		return current.level
