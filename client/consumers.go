@@ -47,7 +47,7 @@ func (e *Exchange) ListConsumers(ctx context.Context) ([]Consumer, error) {
 
 // AddConsumer registers name at the round first or, if that is 0, at the oldest retained one. A consumer that exists keeps its position and its owner.
 func (e *Exchange) AddConsumer(ctx context.Context, name string, first network.Round) (Consumer, error) {
-	if err := network.CheckConsumerName(name); err != nil {
+	if err := network.CheckNewConsumerName(name); err != nil {
 		return Consumer{}, err
 	}
 	list, err := e.fetchConsumers(ctx)
@@ -65,8 +65,8 @@ func (e *Exchange) AddConsumer(ctx context.Context, name string, first network.R
 			err = errors.New("the network has not scheduled a round yet")
 		case uint64(first) <= list.GetExpiredRound():
 			err = fmt.Errorf("round %d has expired; the first retained round is %d", first, list.GetExpiredRound()+1)
-		case len(list.GetConsumers()) >= network.MaxConsumerCount:
-			err = fmt.Errorf("the market has %d consumers, which is the limit", len(list.GetConsumers()))
+		case countAddedConsumers(list) >= network.MaxConsumerCount:
+			err = fmt.Errorf("the market has %d consumers, which is the limit", network.MaxConsumerCount)
 		default:
 			request := &tuvalov1.AddConsumerRequest{Name: name, NextRound: uint64(first), RemovalCount: list.GetRemovalCount()}
 			list, err = callConsumers(ctx, e, callForChange, request, tuvalov1connect.ConsumerServiceClient.AddConsumer)
@@ -92,6 +92,13 @@ func (e *Exchange) RemoveConsumer(ctx context.Context, name string) error {
 		return fmt.Errorf("remove consumer %.80q: %w", name, err)
 	}
 	return nil
+}
+
+func countAddedConsumers(list *tuvalov1.ConsumerList) int {
+	if findConsumer(list, network.RecoveryConsumerName) != nil {
+		return len(list.GetConsumers()) - 1
+	}
+	return len(list.GetConsumers())
 }
 
 func findConsumer(list *tuvalov1.ConsumerList, name string) *tuvalov1.Consumer {

@@ -11,6 +11,10 @@ const (
 	MaxConsumerNameSize = 63
 )
 
+// RecoveryConsumerName is the consumer that a recovery of the gateways adds at the first retained round, in place of
+// those that it may have lost. Only the root key can remove it, and it does not count toward MaxConsumerCount.
+const RecoveryConsumerName = "recovery"
+
 var consumerNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]*$`)
 
 // CheckConsumerName fails unless name can be that of a consumer.
@@ -19,4 +23,12 @@ func CheckConsumerName(name string) error {
 		return fmt.Errorf(`consumer name is %.80q, expected 1 to %d of a-z, 0-9, ".", "_" and "-", starting with a letter or digit`, name, MaxConsumerNameSize)
 	}
 	return nil
+}
+
+// CheckNewConsumerName fails unless a client may add a consumer with name.
+func CheckNewConsumerName(name string) error {
+	if name == RecoveryConsumerName {
+		return fmt.Errorf("consumer name %q is reserved for a recovery of the gateways", name)
+	}
+	return CheckConsumerName(name)
 }

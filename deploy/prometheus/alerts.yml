@@ -185,10 +185,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The voters' values of bid_retention or epochs_ahead differ."}
       - alert: TuvaloConsumerLagging
-        expr: min by (market, consumer) (tuvalo_gateway_consumer_lag_seconds) > 1800
+        expr: min by (market, consumer) (tuvalo_gateway_consumer_lag_seconds{consumer!="recovery"}) > 1800
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "No bid expires that this consumer has not read, so the disks will fill. Start it, or run `tuvalo consumer remove {{ $labels.consumer }}`."}
+      - alert: TuvaloConsumersUnchecked
+        expr: count by (market) (tuvalo_gateway_consumer_lag_seconds{consumer="recovery"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No bid expires, because a recovery may have lost a consumer. Add the missing ones, then run `tuvalo consumer remove recovery`."}
       - alert: TuvaloRoundsUnanchored
         expr: >-
           increase(tuvalo_gateway_anchors_total[10m]) + 1 < 0.95 * delta(tuvalo_gateway_closed_round[10m])

@@ -388,7 +388,13 @@ tests:
     input_series:
       - {series: 'tuvalo_gateway_consumer_lag_seconds{instance="leader", consumer="abandoned"}', values: '0+60x40'}
       - {series: 'tuvalo_gateway_consumer_lag_seconds{instance="leader", consumer="archive"}', values: '300x40'}
+      - {series: 'tuvalo_gateway_consumer_lag_seconds{instance="leader", consumer="recovery"}', values: '0+60x40'}
     alert_rule_test:
+      - eval_time: 6m
+        alertname: TuvaloConsumersUnchecked
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No bid expires, because a recovery may have lost a consumer. Add the missing ones, then run `tuvalo consumer remove recovery`."}
       - {eval_time: 35m, alertname: TuvaloConsumerLagging, exp_alerts: []}
       - eval_time: 36m
         alertname: TuvaloConsumerLagging

@@ -69,7 +69,7 @@ func (r *archiveRun) parseFlags(s *session) (err error) {
 		}
 	}
 	r.store, err = archive.OpenStore(r.location)
-	return errors.Join(err, network.CheckConsumerName(r.consumerName))
+	return errors.Join(err, network.CheckNewConsumerName(r.consumerName))
 }
 
 // openExisting returns nil if the store is empty.

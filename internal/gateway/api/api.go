@@ -109,7 +109,7 @@ func Register(runtime *node.Runtime, config Config) {
 	public.Handle(tuvalov1connect.NewProofServiceHandler(proofs, node.HandlerOptions))
 	public.Handle(requireToken(tuvalov1connect.NewExchangeServiceHandler(exchange, node.BulkHandlerOptions, strict, guard)))
 	public.Handle(requireToken(tuvalov1connect.NewCredentialServiceHandler(&credentialService{log, barrier}, node.HandlerOptions, strict, guard)))
-	public.Handle(requireToken(tuvalov1connect.NewConsumerServiceHandler(&consumerService{log, rounds}, node.HandlerOptions, strict, guard)))
+	public.Handle(requireToken(tuvalov1connect.NewConsumerServiceHandler(&consumerService{log, barrier, rounds}, node.HandlerOptions, strict, guard)))
 	public.Handle(requireToken(tuvalov1connect.NewOpeningServiceHandler(openings, node.HandlerOptions, guard)))
 	_, bulkOpenings := tuvalov1connect.NewOpeningServiceHandler(openings, node.BulkHandlerOptions, guard)
 	public.Handle(requireToken(tuvalov1connect.OpeningServiceGetPairingValuesProcedure, bulkOpenings))

@@ -10,18 +10,24 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // consumerService is served only behind requireToken.
 type consumerService struct {
-	log    *bidlog.Log
-	rounds roundChecker
+	log     *bidlog.Log
+	barrier *consistency.Barrier
+	rounds  roundChecker
 }
 
 func (s *consumerService) ListConsumers(ctx context.Context, _ *connect.Request[tuvalov1.ListConsumersRequest],
 ) (*connect.Response[tuvalov1.ListConsumersResponse], error) {
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.ListConsumersResponse, error) {
+		// A client lists before each change. Its change could reach an older gateway, whose answer leaves the outcome unknown.
+		if err := s.checkFormat(ctx); err != nil {
+			return nil, err
+		}
 		consumers, err := s.readCurrentConsumers(ctx)
 		return &tuvalov1.ListConsumersResponse{List: encodeConsumers(consumers)}, err
 	})
@@ -33,10 +39,19 @@ func (s *consumerService) AddConsumer(ctx context.Context, request *connect.Requ
 	if err != nil {
 		return nil, err
 	}
+	if err := network.CheckNewConsumerName(request.Msg.GetName()); err != nil {
+		return nil, newArgumentError("%w", err)
+	}
 	change := bidlog.ConsumerChange{Operation: bidlog.ConsumerAdd, Expected: request.Msg.GetRemovalCount(), NextRound: round}
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.AddConsumerResponse, error) {
-		list, err := s.changeConsumer(ctx, request.Msg.GetName(), change)
-		return &tuvalov1.AddConsumerResponse{List: list}, err
+		if err := s.checkFormat(ctx); err != nil {
+			return nil, err
+		}
+		response := &tuvalov1.AddConsumerResponse{}
+		return response, s.barrier.ConfirmConsumerAddition(ctx, func() (err error) {
+			response.List, err = s.changeConsumer(ctx, request.Msg.GetName(), change)
+			return err
+		})
 	})
 }
 
@@ -74,10 +89,8 @@ func (s *consumerService) changeConsumer(ctx context.Context, name string, chang
 		return nil, newArgumentError("%w", err)
 	}
 	change.Caller = bidlog.MakeCredentialName(getCaller(ctx).Name)
-	if err := s.log.ChangeConsumer(ctx, name, change); errors.Is(err, bidlog.ErrConsumersUnsupported) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
-	} else if err != nil {
-		return nil, err
+	if err := s.log.ChangeConsumer(ctx, name, change); err != nil {
+		return nil, convertFormatError(err)
 	}
 	consumers, err := s.readCurrentConsumers(ctx)
 	for _, consumer := range consumers.List {
@@ -87,6 +100,17 @@ func (s *consumerService) changeConsumer(ctx context.Context, name string, chang
 		}
 	}
 	return encodeConsumers(consumers), err
+}
+
+func (s *consumerService) checkFormat(ctx context.Context) error {
+	return convertFormatError(s.log.CheckConsumerFormat(ctx))
+}
+
+func convertFormatError(err error) error {
+	if errors.Is(err, bidlog.ErrConsumersUnsupported) {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return err
 }
 
 func (s *consumerService) readCurrentConsumers(ctx context.Context) (bidlog.Consumers, error) {

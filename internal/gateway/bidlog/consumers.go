@@ -91,6 +91,8 @@ const (
 	// ConsumerRenew and ConsumerRelease require that Holder is the consumer's.
 	ConsumerRenew
 	ConsumerRelease
+	// consumerReset has no condition. It replaces the consumer by one at the first retained round.
+	consumerReset
 )
 
 // ConsumerChange is one operation on a consumer.
@@ -108,8 +110,14 @@ type consumerItem struct {
 	ConsumerChange
 }
 
-// ChangeConsumer proposes change for a valid name. ReadConsumers, after WaitCurrent, shows whether it had an effect.
-func (l *Log) ChangeConsumer(ctx context.Context, name string, change ConsumerChange) error {
+func newConsumerItem(name string, change ConsumerChange) consumerItem {
+	item := consumerItem{ConsumerChange: change}
+	copy(item.Name[:], name)
+	return item
+}
+
+// CheckConsumerFormat fails with ErrConsumersUnsupported until the group has activated the format that has consumers.
+func (l *Log) CheckConsumerFormat(ctx context.Context) error {
 	if l.group.GetActiveFormat() < consumerFormat {
 		// A replica that starts reports an earlier format.
 		if err := l.WaitCurrent(ctx); err != nil {
@@ -118,9 +126,23 @@ func (l *Log) ChangeConsumer(ctx context.Context, name string, change ConsumerCh
 			return ErrConsumersUnsupported
 		}
 	}
-	item := consumerItem{ConsumerChange: change}
-	copy(item.Name[:], name)
-	return proposeItems(ctx, l, commandChangeConsumer, item)
+	return nil
+}
+
+// ChangeConsumer proposes change for a valid name. ReadConsumers, after WaitCurrent, shows whether it had an effect.
+func (l *Log) ChangeConsumer(ctx context.Context, name string, change ConsumerChange) error {
+	if err := l.CheckConsumerFormat(ctx); err != nil {
+		return err
+	}
+	return proposeItems(ctx, l, commandChangeConsumer, newConsumerItem(name, change))
+}
+
+// EncodeRecoveryConsumer returns the command that adds network.RecoveryConsumerName.
+// The survivor may lack a consumer or have one at a later round, and no witness knows their positions.
+func EncodeRecoveryConsumer() []byte {
+	item := newConsumerItem(network.RecoveryConsumerName, ConsumerChange{Operation: consumerReset, Caller: MakeCredentialName(credential.RootName)})
+	command, _ := binary.Append([]byte{commandChangeConsumer}, binary.BigEndian, item) // The type has a fixed size.
+	return command
 }
 
 // ReadConsumers reads this replica's state.
@@ -172,9 +194,13 @@ func (m *Machine) applyChangeConsumer(batch *pebble.Batch, item consumerItem) er
 		state = consumers.List[index].ConsumerState
 	}
 	switch operation := item.Operation; {
+	case operation == consumerReset:
+		first := m.progress.ExpiredThrough + 1
+		state = ConsumerState{FirstRound: first, NextRound: first, Revision: max(consumers.RemovalCount<<40, state.Revision+1), Owner: item.Caller}
 	case index < 0:
+		added := slices.DeleteFunc(consumers.List, func(c Consumer) bool { return c.Name == network.RecoveryConsumerName })
 		if operation != ConsumerAdd || item.Expected != consumers.RemovalCount ||
-			item.NextRound <= m.progress.ExpiredThrough || len(consumers.List) >= network.MaxConsumerCount {
+			item.NextRound <= m.progress.ExpiredThrough || len(added) >= network.MaxConsumerCount {
 			return nil
 		}
 		// The revisions start above those of any earlier consumer with this name, so a delayed ConsumerAcquire fails.

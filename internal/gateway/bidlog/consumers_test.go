@@ -94,3 +94,17 @@ func TestConsumersAreLimitedAndNeedTheirFormat(t *testing.T) {
 	c.ActiveFormat--
 	require.ErrorIs(t, c.Leader.ChangeConsumer(t.Context(), "name", bidlog.ConsumerChange{}), bidlog.ErrConsumersUnsupported)
 }
+
+func TestRecoveryConsumerRetainsAllRoundsAndLeavesRoomForTheLostOnes(t *testing.T) {
+	c := newConsumerCluster(t)
+	c.expireRounds(9)
+	for index := range network.MaxConsumerCount - 1 {
+		c.changeConsumer(fmt.Sprint(index), bidlog.ConsumerAdd, 0, 0, 50)
+	}
+	_, err := c.Leader.Propose(t.Context(), bidlog.EncodeRecoveryConsumer())
+	require.NoError(t, err)
+	require.EqualValues(t, 9, c.expireRounds(10))
+	require.NotZero(t, c.changeConsumer("lost", bidlog.ConsumerAdd, 0, 0, 10))
+	require.Zero(t, c.changeConsumer("excess", bidlog.ConsumerAdd, 0, 0, 10))
+	require.EqualValues(t, 10, c.changeConsumer(network.RecoveryConsumerName, bidlog.ConsumerRemove, 0, 0, 0).NextRound, "the caller is not the root key")
+}

@@ -69,6 +69,14 @@ func (b *Barrier) ConfirmDecision(ctx context.Context, decide func() error) erro
 	return b.witness.Confirm(ctx, func() (witness.Decision, error) { return witness.Decision{NeedsConfirmation: true}, decide() })
 }
 
+// ConfirmConsumerAddition is ConfirmDecision for add, which adds a consumer. Every later recovery then retains all rounds.
+func (b *Barrier) ConfirmConsumerAddition(ctx context.Context, add func() error) error {
+	if err := b.witness.ConfirmConsumerUse(ctx); err != nil {
+		return err
+	}
+	return b.ConfirmDecision(ctx, add)
+}
+
 // ConfirmReceipts is ConfirmDecision for a read of stored bids that get receipts. findRounds returns their rounds.
 func (b *Barrier) ConfirmReceipts(ctx context.Context, findRounds func() ([]network.Round, error)) error {
 	return b.ConfirmDecision(ctx, func() error {

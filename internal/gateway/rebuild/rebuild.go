@@ -2,6 +2,7 @@
 //
 // The survivor's log may lack confirmed commands. So the new generation marks every round that may have lost
 // a bid, and repeats from the witnesses what must not be undone: closes, revocations, full rounds and anchors.
+// If the market has had a consumer, it also suspends the expiry.
 package rebuild
 
 import (
@@ -125,7 +126,11 @@ func (r *Rebuilder) PrepareRebuild(
 	// A bid that the lost log has refused as too late must not be admitted now.
 	closing, closeErr := bidlog.EncodeClose(r.Witness.GetClosedRound())
 	fullRounds := bidlog.EncodeFullRounds(grant.ListFullRounds())
-	return slices.Concat([][]byte{start, restoration, closing, fullRounds}, traderChanges, repaired.attestations), errors.Join(startErr, err, closeErr)
+	commands := [][]byte{start, restoration, closing, fullRounds}
+	if r.Witness.HasConsumers() {
+		commands = append(commands, bidlog.EncodeRecoveryConsumer())
+	}
+	return slices.Concat(commands, traderChanges, repaired.attestations), errors.Join(startErr, err, closeErr)
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.

@@ -9,6 +9,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // lagWarningThreshold is that of the alert TuvaloConsumerLagging. It is a small part of the default retention, before whose end a consumer costs no space.
@@ -44,7 +45,10 @@ func (r consumerReporter) getLag(consumer *tuvalov1.Consumer) time.Duration {
 func (r consumerReporter) fillStatus(status *tuvalov1.NodeStatus) {
 	status.Consumers = r.listConsumers()
 	for _, consumer := range status.GetConsumers() {
-		if r.getLag(consumer) > lagWarningThreshold {
+		if consumer.GetName() == network.RecoveryConsumerName {
+			status.Warnings = append(status.Warnings, "no bid expires, because a recovery may have lost a consumer; check `tuvalo consumer list`, "+
+				"add each missing one with --from, then run `tuvalo consumer remove "+network.RecoveryConsumerName+"` with the root key")
+		} else if r.getLag(consumer) > lagWarningThreshold {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("no bid from round %d on expires, because consumer %s lags; start it, or run `tuvalo consumer remove %[2]s`",
 				consumer.GetNextRound(), consumer.GetName()))
 		}

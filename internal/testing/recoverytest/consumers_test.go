@@ -7,22 +7,86 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-func TestRestoreKeepsAConsumerThatWasAddedAfterTheBackup(t *testing.T) {
-	t.Parallel()
-	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, EpochDuration: time.Hour}), "", 1)
-	_, exchange := devnettest.Connect(t, r.Cluster)
-	receipt, err := devnettest.SubmitBid(r.ctx, r.client, r.TraderKey, []byte(payload))
-	require.NoError(t, err)
-	backup := r.copyRunningGateways()
-	_, err = exchange.AddConsumer(r.ctx, "settlement", receipt.Round)
-	require.NoError(t, err)
-	r.restartNodes(r.gateways, func(node *devnet.Node) { r.restoreDisk(node, backup) })
+const consumerRetention = time.Second
+
+func startConsumerRun(t *testing.T, gatewayCount int) *run {
+	return newRun(t, devnettest.Start(t, devnet.Options{
+		KeyperCount: 1, RegistryCount: 1, GatewayCount: gatewayCount, EpochDuration: time.Hour,
+		Configure: func(_ string, _ network.Role, config *node.Config) {
+			config.Gateway.BidRetention.Duration = consumerRetention
+		},
+	}), "", 1)
+}
+
+func (r *run) storeUnreadBid() *proof.Receipt {
+	wait.Until(r, func() error { return r.recordBid(r.ctx, 40) })
 	r.waitUntilCurrent(r.gateways)
-	consumers, err := exchange.ListConsumers(r.ctx)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "only the gateways' log holds the consumers", func(t require.TestingT) { require.Len(t, consumers, 1) })
+	return r.receipts[len(r.receipts)-1]
+}
+
+func (r *run) addConsumer(name string, first network.Round) {
+	_, err := r.exchange.AddConsumer(r.ctx, name, first)
+	require.NoError(r, err)
+}
+
+// requireRetainedUntilRemoval follows a recovery, and takes the steps of the recovery guide.
+func (r *run) requireRetainedUntilRemoval(unread *proof.Receipt) {
+	requireRetained := func() {
+		// Three times the retention, after the round and after the recovery.
+		last := max(unread.Round, r.Genesis.GetDueRound(time.Now())) + network.Round(3*consumerRetention/r.Genesis.GetPeriod())
+		wait.Until(r, func() error { return r.checkMetric(r.gateways[0], "tuvalo_gateway_closed_round", int(last)) })
+		lookup, err := r.client.LookupBid(r.ctx, r.TraderKey, unread.BidID)
+		require.NoError(r, err)
+		require.NotNil(r, lookup.Receipt, "round %d has expired unread", unread.Round)
+	}
+	requireRetained()
+	status, err := devnettest.RunCommand(devnettest.NewCommand(r.ctx, "status", "--network", r.Join(devnet.NetworkFileName)), "")
+	require.NoError(r, err)
+	require.Contains(r, string(status), "tuvalo consumer remove recovery")
+
+	r.addConsumer("replacement", unread.Round)
+	require.NoError(r, r.exchange.RemoveConsumer(r.ctx, "recovery"))
+	require.NoError(r, r.exchange.RemoveConsumer(r.ctx, "replacement"))
+	wait.UntilEvery(r, 50*time.Millisecond, wait.NewCheck("the bid's expiry", func() bool {
+		lookup, err := r.client.LookupBid(r.ctx, r.TraderKey, unread.BidID)
+		return err == nil && lookup.Receipt == nil
+	}))
+}
+
+// With the registry restored too, only the keypers know that the market has had a consumer.
+func TestRestoreKeepsTheRoundsOfAConsumerThatWasAddedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	r := startConsumerRun(t, 1)
+	unread := r.storeUnreadBid()
+	nodes := append(r.GetNodes(network.RoleRegistry), r.gateways...)
+	backup := r.copyRunningNodes(nodes)
+	r.addConsumer("settlement", unread.Round)
+	r.restartNodes(nodes, func(node *devnet.Node) { r.restoreDisk(node, backup) })
+	r.waitUntilCurrent(r.gateways)
+	r.requireRetainedUntilRemoval(unread)
+}
+
+// The survivor has the consumer at a later position than the wiped majority had.
+func TestRecoveryKeepsTheRoundsOfAConsumerThatWasMovedBack(t *testing.T) {
+	t.Parallel()
+	r := startConsumerRun(t, 3)
+	r.addConsumer("setup", 0)
+	unread := r.storeUnreadBid()
+	r.addConsumer("settlement", unread.Round+1)
+	r.waitUntilCurrent(r.gateways)
+	r.gateways[0].Kill()
+	require.NoError(t, r.exchange.RemoveConsumer(r.ctx, "settlement"))
+	r.addConsumer("settlement", unread.Round)
+	r.restartNodes(r.gateways[1:], r.wipeDisk)
+	require.NoError(t, r.gateways[0].Start())
+	r.recoverGroup(r.gateways, false)
+	require.NoError(t, r.exchange.RemoveConsumer(r.ctx, "setup"))
+	r.requireRetainedUntilRemoval(unread)
 }

@@ -56,8 +56,10 @@ type GenerationRecord struct {
 	UnwitnessedRound uint64 `protobuf:"varint,18,opt,name=unwitnessed_round,json=unwitnessedRound,proto3" json:"unwitnessed_round,omitempty"`
 	// The highest `version` of a ReplicationMembership that this generation has reported. It has at most one later one.
 	MembershipVersion uint64 `protobuf:"varint,19,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set for good before any generation adds a consumer.
+	HasConsumers  bool `protobuf:"varint,20,opt,name=has_consumers,json=hasConsumers,proto3" json:"has_consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -207,6 +209,13 @@ func (x *GenerationRecord) GetMembershipVersion() uint64 {
 		return x.MembershipVersion
 	}
 	return 0
+}
+
+func (x *GenerationRecord) GetHasConsumers() bool {
+	if x != nil {
+		return x.HasConsumers
+	}
+	return false
 }
 
 // The first entry of a term that the generation with `number` and `group_id` has committed.
@@ -944,7 +953,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x8b\x06\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xb0\x06\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -967,7 +976,8 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
 	"max_format\x18\x11 \x01(\rR\tmaxFormat\x12+\n" +
 	"\x11unwitnessed_round\x18\x12 \x01(\x04R\x10unwitnessedRound\x12-\n" +
-	"\x12membership_version\x18\x13 \x01(\x04R\x11membershipVersion\x1aV\n" +
+	"\x12membership_version\x18\x13 \x01(\x04R\x11membershipVersion\x12#\n" +
+	"\rhas_consumers\x18\x14 \x01(\bR\fhasConsumers\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"h\n" +

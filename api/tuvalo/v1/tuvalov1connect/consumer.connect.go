@@ -53,6 +53,7 @@ const (
 type ConsumerServiceClient interface {
 	ListConsumers(context.Context, *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error)
 	// Adds a consumer, unless the name exists, `next_round` has expired, or the market has 32.
+	// The name "recovery" is reserved for the consumer that a recovery adds, which does not count toward the 32.
 	AddConsumer(context.Context, *connect.Request[v1.AddConsumerRequest]) (*connect.Response[v1.AddConsumerResponse], error)
 	RemoveConsumer(context.Context, *connect.Request[v1.RemoveConsumerRequest]) (*connect.Response[v1.RemoveConsumerResponse], error)
 	// Takes, renews or releases a consumer's lease, and moves its position.
@@ -129,6 +130,7 @@ func (c *consumerServiceClient) UpdateConsumer(ctx context.Context, req *connect
 type ConsumerServiceHandler interface {
 	ListConsumers(context.Context, *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error)
 	// Adds a consumer, unless the name exists, `next_round` has expired, or the market has 32.
+	// The name "recovery" is reserved for the consumer that a recovery adds, which does not count toward the 32.
 	AddConsumer(context.Context, *connect.Request[v1.AddConsumerRequest]) (*connect.Response[v1.AddConsumerResponse], error)
 	RemoveConsumer(context.Context, *connect.Request[v1.RemoveConsumerRequest]) (*connect.Response[v1.RemoveConsumerResponse], error)
 	// Takes, renews or releases a consumer's lease, and moves its position.

@@ -288,7 +288,7 @@ export const UpdateConsumerResponseSchema: GenMessage<UpdateConsumerResponse> = 
 /**
  * Gateways serve it, and every call needs the exchange's bearer token with the scope read-bids. Each call is
  * linearizable, may be repeated, and returns all consumers as they are after it. A change whose condition fails has
- * no effect. A change fails with FAILED_PRECONDITION until all gateways of the market support data format 5.
+ * no effect. A call fails with FAILED_PRECONDITION until all gateways of the market support data format 5.
  * A change of a consumer fails with PERMISSION_DENIED unless the caller is the root key or has the name in its `owner`.
  *
  * @generated from service tuvalo.v1.ConsumerService
@@ -304,6 +304,7 @@ export const ConsumerService: GenService<{
   },
   /**
    * Adds a consumer, unless the name exists, `next_round` has expired, or the market has 32.
+   * The name "recovery" is reserved for the consumer that a recovery adds, which does not count toward the 32.
    *
    * @generated from rpc tuvalo.v1.ConsumerService.AddConsumer
    */
