@@ -65,7 +65,7 @@ The node simulation's [check of the bytes that the SDK writes](../node-simulatio
 It took any delay above one period for an error of its wall clock, and reported the age 0. The client concluded that its own, correct clock was 13 s fast. Nine seconds later, with the registry back, it sent a bid for a released round.
 
 A node now reports such a delay, up to one period and 250 ms. Both SDKs, also the released ones, take that trigger for stale. Reporting the whole delay was rejected: a node whose clock is days fast would make every round look due.
-With the limit, it can make a client refuse a bid up to that much too early, until its next trigger.
+With the limit, it could make a client refuse a bid up to that much too early, [which a later change fixed](fast-gateway-clock-withholds-bids.md).
 
 `TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger` demanded the age 0 for a fast wall clock, which a node cannot tell from an old trigger. That case was changed, and the new one failed before the fix.
 By reading, a node whose triggers all arrive equally late still reports no delay from the second one on.

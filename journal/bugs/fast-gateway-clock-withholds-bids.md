@@ -10,9 +10,15 @@
 |---|---|
 | Clients prefer a node whose trigger is recent | A restarted node with a slow clock looks recent, and would then let a client send a bid after its key |
 | Every trigger's age comes from the registry's clocks | Five calls per node and round |
-| **An estimate above 250 ms is lowered to the upper bound of the registry's clocks** | Chosen. The bound is never early, and a punctual trigger causes no call |
+| An estimate above 250 ms is lowered to the upper bound of the registry's clocks | The first fix. The estimate stayed too high for the round trip of that query, and for good if no registry majority answered. Seed 18 of the simulation at e0c91455 showed an age that was 2.2 s too high |
+| Repeat a failed query | That seed passed, but only because its events were reordered |
+| Omit `trigger_age_ms` until the query has ended | Clients then correct a slow clock only to the period, and could send a bid that much after its key |
+| A client drops one answer that two other nodes and its own clock contradict | It needs both SDKs, does not help released clients, and trusts more of the nodes that understate an age |
+| **The status keeps the previous trigger until the query has lowered the estimate, and a failed query is repeated** | Chosen. The bound is never early, and a punctual trigger causes no call |
 
-**Still open.** The estimate is too high for the round trip of that query, and while no registry majority answers; a client keeps what it was told. Seed 18 of the simulation at e0c91455 still shows an age that is 2.2 s too high.
-Repeating a failed query made that seed pass, but its trace suggested that the change had only reordered the events, so it was dropped.
+Meanwhile the status equals that of a node whose trigger is still in transit, which clients already had to handle: they skip a node without a trigger, and compare a stale one with others.
+So no new way to send a bid after its key arises. The node itself acts on the trigger at once.
 
-**Test.** `recoverytest.TestStartedGatewayWithAFastClockReportsTheTrueAgeOfItsTrigger` failed before, with an age of a whole period.
+**Cost.** A node whose first trigger is late is not ready until a registry majority has answered it, or the next trigger is punctual.
+
+**Test.** `recoverytest.TestStartedGatewayWithAFastClockNeverOverstatesTheAgeOfItsTrigger` gives the gateway a relayed trigger while the registry is down. It failed with the first fix, with an age of a whole period.

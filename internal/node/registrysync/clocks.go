@@ -27,8 +27,12 @@ func (f *Follower) QueryClocks(ctx context.Context) *trigger.ClockQuery {
 	query := trigger.NewClockQuery(roster)
 	var registries []network.Identity
 	for _, member := range roster.Registries {
-		registries = append(registries, member.Identity)
+		if member.Identity != f.config.Self {
+			registries = append(registries, member.Identity)
+		}
 	}
+	// A registry node has no connection to itself. The query ignores the sample of any other role.
+	query.AddSample(f.config.Self, trigger.Sample{Sent: GetUptime(), Wall: f.config.Now(), Received: GetUptime()})
 	for result := range transport.CallAll(ctx, registries, f.waitClockSample) {
 		if result.Err != nil {
 			continue

@@ -180,17 +180,11 @@ func (f *Follower) SetDKGStatus(status *tuvalov1.DkgStatus) {
 func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 	current := f.view.Load()
 	first, last := current.getRange()
-	received := f.triggers.latest.Load()
-	latest, receivedAt := received.trigger, received.receivedAt
-	status.TriggeredRound, status.FirstScheduledRound, status.LastScheduledRound = uint64(
-		latest.GetRound(),
-	), uint64(
-		first,
-	), uint64(
-		last,
-	)
-	if latest.GetRound() > 0 {
-		status.TriggerAgeMs = new(uint64(received.getAge().Milliseconds()))
+	reported := f.triggers.reported.Load()
+	latest, receivedAt := f.GetTrigger()
+	status.FirstScheduledRound, status.LastScheduledRound = uint64(first), uint64(last)
+	if round := reported.trigger.GetRound(); round > 0 {
+		status.TriggeredRound, status.TriggerAgeMs = uint64(round), new(uint64(reported.getAge().Milliseconds()))
 	}
 	status.OldestRosterVersion = new(current.oldestRosterVersion)
 	status.RosterVersion, status.Dkg = current.chain.GetLatestRoster().Version, f.GetDKGStatus()
@@ -216,6 +210,8 @@ func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 		status.Problems = append(status.Problems, "no trigger has been received yet")
 	} else if silence := time.Since(receivedAt); silence > current.chain.Genesis.GetPeriod()+triggerTimeout {
 		status.Problems = append(status.Problems, fmt.Sprintf("no trigger has been received for %s", silence.Round(time.Second)))
+	} else if status.GetTriggeredRound() == 0 {
+		status.Problems = append(status.Problems, "no registry majority has confirmed the age of the first trigger yet")
 	}
 }
 

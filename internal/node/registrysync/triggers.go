@@ -41,8 +41,8 @@ func (t *triggers) estimateDelay(round network.Round) time.Duration {
 	return min(max(config.Now().Sub(config.Chain.Genesis.GetTriggerTime(round)), 0), period+relayAfter)
 }
 
-// runDelayCorrection lowers an estimate that may come from a fast wall clock to what the registry's clocks allow.
-// Clients would otherwise take the next rounds for due, and withhold their bids.
+// runDelayCorrection reports a late trigger once its estimate, which may come from a fast wall clock, is lowered to what
+// the registry's clocks allow. Clients would otherwise take the next rounds for due, and withhold their bids.
 func (t *triggers) runDelayCorrection(ctx context.Context) error {
 	for {
 		select {
@@ -50,19 +50,35 @@ func (t *triggers) runDelayCorrection(ctx context.Context) error {
 			return nil
 		case <-t.delayed:
 		}
-		estimated := t.latest.Load()
-		if bound, ok := t.follower.QueryClocks(ctx).GetUpperBound(); ok {
-			corrected := *estimated
-			corrected.delay = min(estimated.delay, max(bound.Sub(t.follower.config.Chain.Genesis.GetTriggerTime(estimated.trigger.GetRound())), 0))
-			t.latest.CompareAndSwap(estimated, &corrected)
+		for !t.correctDelay(ctx) && wakeup.Sleep(ctx, clockRetryInterval) {
 		}
 	}
+}
+
+// correctDelay returns false if too few of the registry's clocks have answered.
+func (t *triggers) correctDelay(ctx context.Context) bool {
+	corrected := *t.latest.Load()
+	round := corrected.trigger.GetRound()
+	if t.reported.Load().trigger.GetRound() >= round {
+		return true
+	}
+	bound, ok := t.follower.QueryClocks(ctx).GetUpperBound()
+	corrected.delay = min(corrected.delay, max(bound.Sub(t.follower.config.Chain.Genesis.GetTriggerTime(round)), 0))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if ok && t.reported.Load().trigger.GetRound() < round {
+		t.reported.Store(&corrected)
+	}
+	return ok
 }
 
 // triggers receives ticks and relays triggers. It never touches the disk.
 type triggers struct {
 	follower *Follower
 	latest   atomic.Pointer[receivedTrigger]
+	// reported is the highest trigger whose age does not rest on this node's wall clock. The status has only that one,
+	// so it is that of a node whose later triggers are still in transit. Writers hold the mutex.
+	reported atomic.Pointer[receivedTrigger]
 	lateness prometheus.Histogram
 	// delayed is signalled after a trigger whose estimated delay exceeds relayAfter.
 	delayed chan struct{}
@@ -76,6 +92,7 @@ type triggers struct {
 func newTriggers(f *Follower) *triggers {
 	t := &triggers{follower: f, tracker: trigger.NewTracker(f.GetChain()), heardAt: map[network.Identity]time.Time{}, delayed: make(chan struct{}, 1)}
 	t.latest.Store(&receivedTrigger{})
+	t.reported.Store(&receivedTrigger{})
 	f.config.Mesh.Handle(transport.KindTicks, t.handleTicks)
 
 	factory := promauto.With(f.config.Metrics)
@@ -142,9 +159,11 @@ func (t *triggers) update(change func() (advanced bool)) {
 	advanced := change()
 	latest := t.tracker.GetTrigger()
 	if advanced {
-		delay := t.estimateDelay(latest.GetRound())
-		if t.latest.Store(&receivedTrigger{latest, time.Now(), delay}); delay > relayAfter {
+		received := &receivedTrigger{latest, time.Now(), t.estimateDelay(latest.GetRound())}
+		if t.latest.Store(received); received.delay > relayAfter {
 			wakeup.Signal(t.delayed)
+		} else {
+			t.reported.Store(received)
 		}
 	}
 	t.mutex.Unlock()

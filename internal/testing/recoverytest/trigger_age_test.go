@@ -1,9 +1,10 @@
 package recoverytest
 
 import (
-	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -12,21 +13,31 @@ import (
 )
 
 // The period exceeds wait.Timeout, so no second trigger can correct the age.
-func TestStartedGatewayWithAFastClockReportsTheTrueAgeOfItsTrigger(t *testing.T) {
+// The gateway gets its trigger from the keyper, while no registry node can tell it the time.
+func TestStartedGatewayWithAFastClockNeverOverstatesTheAgeOfItsTrigger(t *testing.T) {
 	t.Parallel()
 	const period = 10 * time.Minute
 	options := devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: period, Age: period, EpochDuration: 6 * period}
 	cluster := devnettest.OpenInProcess(devnettest.NewContext(t), t, options)
-	gateway := cluster.GetNodes(network.RoleGateway)[0]
-	gateway.Environment.Now = func() time.Time { return time.Now().Add(time.Hour) }
-	cluster.GetNodes(network.RoleRegistry)[0].Start()
-	gateway.Start()
-	wait.Until(t, func() error {
-		status := gateway.Server.Runtime.GetStatus()
+	registry, keyper, gateway := cluster.GetNodes(network.RoleRegistry)[0], cluster.GetNodes(network.RoleKeyper)[0], cluster.GetNodes(network.RoleGateway)[0]
+	reportsTrigger := func(member *devnettest.InProcessNode) bool {
+		status := member.Server.Runtime.GetStatus()
 		round, age := network.Round(status.GetTriggeredRound()), time.Duration(status.GetTriggerAgeMs())*time.Millisecond
-		if round == 0 || age > time.Since(cluster.Genesis.GetTriggerTime(round))+period/2 {
-			return fmt.Errorf("the trigger of round %d has age %s", round, age)
+		if round > 0 {
+			require.InDelta(t, time.Since(cluster.Genesis.GetTriggerTime(round)), age, float64(period/2), "the age of round %d is %s", round, age)
 		}
-		return nil
-	})
+		return round > 0
+	}
+	registry.Start()
+	keyper.Start()
+	wait.Until(t, wait.NewCheck("the first trigger", func() bool { return reportsTrigger(registry) && reportsTrigger(keyper) }))
+	registry.Stop()
+	gateway.Environment.Now = func() time.Time { return time.Now().Add(time.Hour) }
+	gateway.Start()
+	wait.Until(t, wait.NewCheck("the relayed trigger", func() bool {
+		return devnettest.RequireRuntimeMetric(t, gateway.Server.Runtime, "tuvalo_triggered_round") > 0
+	}))
+	reportsTrigger(gateway)
+	registry.Start()
+	wait.Until(t, wait.NewCheck("the gateway's report", func() bool { return reportsTrigger(gateway) }))
 }
