@@ -357,6 +357,7 @@ export class Client {
    */
   async verifyReceipt(saved: Receipt | string | object, options?: CallOptions & { assumeSortedLeaves?: boolean }): Promise<void> {
     const parsed = readSavedReceipt(saved);
+    await this.#rostersLoaded;
     const isAuction = parsed.receipt.auctionIdentity !== undefined;
     const chain = isAuction ? await this.#run(options, (scope) => this.#auctions.selectChain(scope, parsed.receipt.epoch)) : this.#nodes.chain;
     await verifyReceipt(chain, parsed.receipt).catch(async (error: unknown) => {

@@ -83,6 +83,10 @@ test("a receipt of the CLI or the HTTP API verifies", async () => {
   assert.throws(() => parseReceipt("null"), /not a receipt/);
 });
 
+test("verifyReceipt reports invalid rosters, like every other call", async () => {
+  await assert.rejects(new Client(genesis, { rosters: { format_version: 2 } }).verifyReceipt(receipt), /rosters: format_version is 2/);
+});
+
 test("a round is unanchored only with two valid denials, and an anchor prevails", async () => {
   const check = (json, signatures, held) => createClient(json, signatures, held).checkInclusion(parseReceipt(receipt));
   const withoutAnchor = { ...inclusion, anchor: undefined };
