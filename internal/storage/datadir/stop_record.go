@@ -26,7 +26,7 @@ const (
 
 var (
 	// recordedPathPattern omits foreign files.
-	recordedPathPattern = regexp.MustCompile(`/[0-9A-Za-z-]+(\.(share|log|open|segment))?$`)
+	recordedPathPattern = regexp.MustCompile(`/[0-9A-Za-z-]+(\.(share|log|open|segment|0|1))?$`)
 	// omittedPathPattern matches the directories that are set aside for the operator, and those whose stores know all their files.
 	omittedPathPattern = regexp.MustCompile(`superseded-|damaged-|/state-|/reserve$|^history`)
 )

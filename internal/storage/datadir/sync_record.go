@@ -275,6 +275,8 @@ func (t *syncTracker) wrapFile(fullPath string, file vfs.File, err error) (vfs.F
 	}
 	if t.files[name] == nil {
 		t.addFile(&trackedFile{name: name}, path.Dir(name))
+	} else if t.files[name].writtenEnd == 1 {
+		return file, nil // The claim of replaceEnvelope holds through every OverwriteFile, which therefore changes no record.
 	}
 	return &trackedHandle{File: file, tracker: t, tracked: t.files[name]}, nil
 }

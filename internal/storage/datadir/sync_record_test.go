@@ -28,6 +28,9 @@ func changeRecordedFiles(t *testing.T, directory *datadir.Directory) {
 		func() error { return directory.WriteFile("anchors/first", []byte("long payload")) },
 		func() error { return directory.WriteFile("anchors/first", nil) },
 		func() error { return directory.WriteFile("anchors/second", nil) },
+		func() error { return directory.WriteFile("generations/table.0", []byte("first value")) },
+		func() error { return directory.OverwriteFile("generations/table.0", []byte("other value")) },
+		func() error { return directory.WriteFile("generations/table.0", []byte("a longer value")) },
 		func() error { return log.Commit(2, 3, []byte("third")) },
 		func() error { return log.Prune(2) },
 		func() error {
@@ -67,9 +70,10 @@ func TestSyncRecordsOutlastARestartButNotAnotherVersion(t *testing.T) {
 	require.NoError(t, directory.WriteSyncRecords())
 
 	require.NoError(t, os.Remove(filepath.Join(path, "anchors/third")))
+	require.NoError(t, os.Remove(filepath.Join(path, "generations/table.0")))
 	damage, err := datadir.VerifyStopRecord(directory)
 	require.NoError(t, err)
-	require.Equal(t, []datadir.Damage{{File: "anchors/third", Detail: "the file is missing"}}, damage)
+	require.Equal(t, []datadir.Damage{{File: "anchors/third", Detail: "the file is missing"}, {File: "generations/table.0", Detail: "the file is missing"}}, damage)
 
 	require.NoError(t, os.Chtimes(filepath.Join(path, "tuvalo.lock"), time.Time{}, time.Unix(1, 0)))
 	damage, err = datadir.VerifyStopRecord(directory)
