@@ -113,7 +113,10 @@ func (c *Client) fetchProofs(ctx context.Context, rounds proof.Range, allSigners
 		}
 		return proofs, verifiers.Wait()
 	})
-	if err != nil {
+	if err != nil && isExpired(ctx) && batchEnd > rounds.First {
+		return nil, nil, fmt.Errorf("get the proof of round %d, which needs the release of round %d, the last of its batch, due at %s: %w",
+			rounds.First, batchEnd, plan.dueAt.UTC().Format(time.RFC3339Nano), err)
+	} else if err != nil {
 		return nil, nil, fmt.Errorf("get the proof of round %d: %w", rounds.First, err)
 	}
 	return proofs, entry, nil

@@ -12,3 +12,11 @@ A model that tested the auctions found these on real processes.
 | `bid inclusion` for an auction's bid | It had no `--auction`, and so answered about the round of that number | `--auction` |
 
 Tests: `tender.txtar`, `TestOpenersCannotChangeAnAudit`, `TestFirstAuctionNamesWhyItHasNoKey`, `TestErrorNamesAnUpgradeIfTheGatewaysLackTheProcedure`.
+
+Later testers found three more. The first two have `upgradetest.TestConsumersAndAuctionsWaitForEveryGateway`, and the third `TestProofVersion2WaitsForEveryUpgrade`.
+
+| Case | Before | Now |
+|---|---|---|
+| `auction create` while a gateway of wire level 4 was down | It succeeded, because the registry sees only connected nodes. The market's log kept format 4, and took no bid for the auction | The gateways check their own log's format |
+| `consumer add` while one was running | Exit status 3: its 404 left the outcome unknown | The read before the change is refused, with status 1 |
+| `proof export` that timed out within a batch of proof version 2 | `timeout`, for a round that had opened | The error names the round for which the proof waits |

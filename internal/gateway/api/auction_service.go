@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
@@ -46,6 +47,18 @@ type auctionService struct {
 	log     *auctionlog.Log
 	rounds  roundChecker
 	barrier *consistency.Barrier
+	// getActiveFormat returns the data format of this market's bid log.
+	getActiveFormat func() uint32
+}
+
+// checkFormat precedes a creation, because the registry cannot see the version of a gateway that is down.
+// Its error is retryable: a replica that starts reports an earlier format too.
+func (s *auctionService) checkFormat() error {
+	if format := s.getActiveFormat(); format < bidlog.AuctionFormat {
+		return fmt.Errorf("this gateway's log has data format %d, but auctions need format %d, which starts once every gateway of the market is upgraded",
+			format, bidlog.AuctionFormat)
+	}
+	return nil
 }
 
 func (s *auctionService) SubmitAuctionCommand(ctx context.Context, request *connect.Request[tuvalov1.SubmitAuctionCommandRequest],
@@ -72,6 +85,9 @@ func (s *auctionService) submitCommand(ctx context.Context, encoded []byte) ([]*
 	// callGuard has checked that the caller's credential is not revoked, which the keypers cannot know of the signer's.
 	if source := getCaller(ctx); command.SignedGrant != source.SignedGrant {
 		return nil, fmt.Errorf("%w: the command is not signed by credential %q, which has sent it", auction.ErrUnauthorized, source.Name)
+	}
+	if err := s.checkFormat(); err != nil && command.Action == auction.ActionCreate {
+		return nil, err
 	}
 	return s.log.Submit(ctx, command)
 }
@@ -115,6 +131,9 @@ func (s *auctionService) GetAuctionKey(ctx context.Context, _ *connect.Request[t
 	}
 	// The timeout lets the caller learn why there is no key. It asks again during a longer DKG.
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.GetAuctionKeyResponse, error) {
+		if err := s.checkFormat(); err != nil {
+			return nil, err
+		}
 		sharing, err := s.log.WaitKey(ctx)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package upgradetest
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -43,6 +44,17 @@ func TestProofVersion2WaitsForEveryUpgrade(t *testing.T) {
 	}))
 
 	n.oldDirectory = *currentDirectory // The previous clients cannot verify the new roster.
+
+	// A timeout names the later round for which a proof waits.
+	wait.Until(t, func() error {
+		ctx, cancel := context.WithTimeout(n.ctx, 500*time.Millisecond)
+		defer cancel()
+		_, err := n.client.GetProof(ctx, n.Genesis.GetDueRound(time.Now()))
+		if !strings.Contains(fmt.Sprint(err), "the last of its batch") {
+			return fmt.Errorf("the error is %q, expected the end of a batch", fmt.Sprint(err))
+		}
+		return nil
+	})
 
 	// The stream saves the bids before their batch has ended, and completes the export afterwards.
 	bid, directory := n.submitBid(8), t.TempDir()
