@@ -60,7 +60,8 @@ func newHTTPClient(options Options) *http.Client {
 		if err != nil {
 			return nil, err
 		}
-		return &watchedConn{Conn: congestion.NewBidConn(conn), socket: conn, backlog: backlog, dialedAt: dialedAt}, nil
+		dialAgain := func(ctx context.Context) (net.Conn, error) { return options.Dial(ctx, network, address) }
+		return &watchedConn{Conn: congestion.NewBidConn(conn), socket: conn, backlog: backlog, dialedAt: dialedAt, dialAgain: dialAgain}, nil
 	}
 	newTransport := func() *http.Transport {
 		return &http.Transport{
@@ -103,10 +104,10 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { watched.Store(watchConnection(info.Conn)) }}
 	request = request.WithContext(httptrace.WithClientTrace(request.Context(), trace))
 	applyUploadGate(request)
-	startedAt, writtenCount := time.Now(), t.backlog.writtenCount.Load()
+	startedAt := time.Now()
 	response, err := transport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusOK {
-		t.backlog.addAnsweredRequest(startedAt, writtenCount, max(request.ContentLength, 0))
+		t.backlog.addAnsweredRequest(startedAt, max(request.ContentLength, 0))
 		if conn := watched.Load(); conn != nil {
 			conn.addAnsweredRequest(time.Since(startedAt))
 		}

@@ -1,8 +1,8 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
-	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -35,21 +35,12 @@ type uplinkBacklog struct {
 	rate            float64
 	sampleStart     time.Time
 	sampleByteCount int64
-	// writtenCount counts the bytes of all connections. passedCount is its value at the start of the latest answered request.
-	writtenCount, passedCount atomic.Int64
 }
 
-// getSharedDelay bounds the wait of a ping that has none of its own connection's bytes before it.
-// An answered request has passed whatever the other connections wrote before its start.
-func (b *uplinkBacklog) getSharedDelay() time.Duration {
-	return time.Duration(min(b.writtenCount.Load()-b.passedCount.Load(), math.MaxInt32)) * time.Second / minUplinkRate
-}
-
-// addAnsweredRequest notes that a node has received the byteCount bytes of a request that began at startedAt and writtenCount.
-func (b *uplinkBacklog) addAnsweredRequest(startedAt time.Time, writtenCount, byteCount int64) {
+// addAnsweredRequest notes that a node has received the byteCount bytes of a request that began at startedAt.
+func (b *uplinkBacklog) addAnsweredRequest(startedAt time.Time, byteCount int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.passedCount.Store(max(b.passedCount.Load(), writtenCount))
 	elapsed := time.Since(b.sampleStart)
 	if elapsed < rateSampleDuration {
 		if !startedAt.Before(b.sampleStart) {
@@ -74,7 +65,6 @@ func (b *uplinkBacklog) resetRate() {
 }
 
 func (b *uplinkBacklog) addBytes(byteCount int) {
-	b.writtenCount.Add(int64(byteCount))
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	delay := max(time.Until(b.drainedAt), 0) + time.Duration(float64(byteCount)/max(b.rate, minUplinkRate)*float64(time.Second))
@@ -104,9 +94,10 @@ type watchedConn struct {
 	watching       sync.Once
 	// lastUploadOffset is when the connection last had more than smallWriteSize written since a read, as a duration since dialedAt.
 	lastUploadOffset, unreadByteCount atomic.Int64
-	// sharedDelay is getSharedDelay at the first check after the ping at sharedDelayAt. Only checkSilence uses both.
-	sharedDelay   time.Duration
-	sharedDelayAt time.Time
+	// pingDelay is the last result of getPingDelay, for lastPingedAt. Only checkSilence uses both.
+	pingDelay    time.Duration
+	lastPingedAt time.Time
+	dialAgain    func(context.Context) (net.Conn, error)
 
 	// socket is the result of Options.Dial, which Conn wraps.
 	socket            net.Conn
@@ -150,17 +141,34 @@ func (c *watchedConn) addAnsweredRequest(duration time.Duration) {
 	}
 }
 
-// getPingDelay returns how long the ping at pingedAt may have to wait in the queue. Uploads to silent nodes
-// look like a backlog for as long as they are repeated, and must not keep the other dead connections open.
+// getPingDelay returns how long the ping at pingedAt may have to wait in the queue. Later writes are behind it,
+// and must not postpone its timeout: they include the repeats of whatever the other dead connections had carried.
 func (c *watchedConn) getPingDelay(pingedAt time.Time) time.Duration {
-	delay, uploadOffset := c.backlog.getDelay(pingedAt), time.Duration(c.lastUploadOffset.Load())
-	if time.Until(pingedAt) > 0 || uploadOffset > 0 && pingedAt.Sub(c.dialedAt)-uploadOffset < maxPingTimeout {
-		return delay
+	if delay := c.backlog.getDelay(pingedAt); !c.lastPingedAt.Equal(pingedAt) || delay < c.pingDelay {
+		c.pingDelay, c.lastPingedAt = delay, pingedAt
 	}
-	if !c.sharedDelayAt.Equal(pingedAt) {
-		c.sharedDelay, c.sharedDelayAt = c.backlog.getSharedDelay(), pingedAt
+	return c.pingDelay
+}
+
+// isPingOvertaken reports whether a new connection to the same address opens within timeout, and the ping at pingedAt is still unanswered.
+// The backlog is only an estimate, which uploads to silent nodes inflate, and that handshake has passed the real queue.
+// This says nothing about a connection with an upload of its own, whose ping may still wait in its socket.
+func (c *watchedConn) isPingOvertaken(pingedAt time.Time, timeout time.Duration) bool {
+	if uploadOffset := time.Duration(c.lastUploadOffset.Load()); uploadOffset > 0 && pingedAt.Sub(c.dialedAt)-uploadOffset < maxPingTimeout {
+		return false
 	}
-	return min(delay, c.sharedDelay)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	probe, err := c.dialAgain(ctx)
+	if err != nil {
+		return false
+	}
+	_ = probe.Close()
+	return c.getPingTime().Equal(pingedAt)
+}
+
+func (c *watchedConn) getPingTime() time.Time {
+	return c.dialedAt.Add(time.Duration(c.lastReadOffset.Load()) + pingInterval)
 }
 
 // checkSilence closes the connection if the answer to its ping is overdue, and otherwise schedules the next check.
@@ -168,17 +176,27 @@ func (c *watchedConn) checkSilence() {
 	if c.isClosed.Load() {
 		return
 	}
-	delay := pingInterval
-	if roundTrip := time.Duration(c.roundTripBound.Load()); roundTrip > 0 {
-		pingedAt := c.dialedAt.Add(time.Duration(c.lastReadOffset.Load()) + pingInterval)
-		delay = time.Until(pingedAt) + max(minPingTimeout, 3*roundTrip) + c.getPingDelay(pingedAt)
+	roundTrip, pingedAt := time.Duration(c.roundTripBound.Load()), c.getPingTime()
+	if roundTrip == 0 {
+		pingedAt = time.Now().Add(pingInterval)
 	}
-	if delay <= 0 {
-		c.backlog.resetRate()
-		_ = c.Close() // The pending read reports the failure.
+	if untilPing := time.Until(pingedAt); untilPing > 0 {
+		time.AfterFunc(untilPing, c.checkSilence)
 		return
 	}
-	time.AfterFunc(min(delay, minPingTimeout), c.checkSilence)
+	answerDueAt := pingedAt.Add(max(minPingTimeout, 3*roundTrip))
+	switch remaining := time.Until(answerDueAt) + c.getPingDelay(pingedAt); {
+	case remaining <= 0:
+		c.backlog.resetRate()
+		_ = c.Close() // The pending read reports the failure.
+	case time.Until(answerDueAt) > 0:
+		// An answer makes the next ping due pingInterval later, and the check must not miss that.
+		time.AfterFunc(min(time.Until(answerDueAt), pingInterval), c.checkSilence)
+	case c.isPingOvertaken(pingedAt, remaining):
+		_ = c.Close()
+	default:
+		time.AfterFunc(min(time.Until(answerDueAt)+c.pingDelay, pingInterval), c.checkSilence)
+	}
 }
 
 // watchConnection starts the checks of a connection that uses HTTP/2. With HTTP/1.1 a long poll is silent, so it returns nil.

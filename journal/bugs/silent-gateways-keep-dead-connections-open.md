@@ -6,9 +6,13 @@
 
 | Option | Result |
 |---|---|
-| Ignore what is written after the ping | The seed still failed: the estimate was 4 to 9 s at the time of the ping |
-| **Also ignore what was written before the start of the latest answered request** | Chosen, only for a connection without a recent upload of its own, whose bytes may wait in its socket |
+| Ignore what is written after the ping | Alone, the seed still failed: the estimate was 4 to 9 s at the time of the ping |
+| Also ignore what was written before the start of the latest answered request, for a connection without an upload of its own | The first fix. What was written between the last answer and the ping still counted, and a test with 256 kB there waited 11 s |
+| **For such a connection, dial the address again once the ping is overdue, and close it if that handshake overtakes the answer** | Chosen, in place of the previous row. It measures the queue instead of estimating it, as the peer mesh does |
+| **For every connection, ignore what is written after the ping** | Chosen too. The first closure resets the rate, and its repeated bids had kept the busy connections open for 11 s |
+| The handshake for a connection with an upload too | Not built. With fair queuing a handshake overtakes a live upload, and a proxy need not send anything meanwhile, so a large bid on a slow link would never finish |
 
-What is written between the last answer and the ping still counts, so a client that repeats much more than 16 kB/s can still wait up to 10 s.
+A connection with an upload therefore still waits for as long as the bytes before its ping could take. That is short at a measured rate, which a busy client has about two seconds after its start or a closure.
 
-The seed passes now, but that shows nothing: the change has altered which faults it draws. `client.TestUploadToASilentNodeKeepsNoOtherDeadConnectionOpen` failed before.
+The seed passed after the first fix, but that showed nothing: the change had altered which faults it draws.
+`client.TestUploadToASilentNodeKeepsNoOtherDeadConnectionOpen` and `TestRepeatedUploadsKeepNoDeadConnectionOfABusyClientOpen` both waited 11 s before the second fix.
