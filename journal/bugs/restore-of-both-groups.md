@@ -111,3 +111,7 @@ A fix therefore needs a difference between the runs:
 | An operator declares the restore, or a trader shows the receipt | The market may have served the round by then |
 
 Only the first was built.
+
+A later attempt narrowed the idea: only a *recovery* that reads such keypers would mark the rounds that were open at their stop, so run A would mark nothing.
+It changes no outcome, and was not built. Run B starts no recovery, because every log reaches the position that the keypers have synced. With an older backup a recovery does start,
+but it marks the bid's round already: the keypers sync a reservation before the bid is stored.
