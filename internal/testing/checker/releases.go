@@ -80,18 +80,29 @@ func (c *checker) checkQueries() {
 	}
 }
 
+// backlogRoundDuration is the proportion in which promise 3 lets a backlog take time: 10 s for 6,000 rounds.
+const backlogRoundDuration = 10 * time.Second / 6000
+
 // checkStreams checks order, completeness and the deadline (promise 3).
+//
+// From an outage's end, a round has ReleaseDeadline or backlogRoundDuration for each round up to itself, whichever is longer.
+// That includes the rounds that become due behind the backlog, because rounds are released in order.
 func (c *checker) checkStreams() {
 	for _, stream := range c.Streams {
 		expected := c.FirstRound
+		var backlogEnd Instant
 		for _, delivery := range stream.Deliveries {
 			round := delivery.Release.Round
 			if round != expected {
 				c.report("out_of_order", "%s received round %d, expected round %d", stream.Name, round, expected)
 			}
 			expected = round + 1
-			if delay := delivery.ReceivedAt.Sub(c.GetEarliestRelease(round)); stream.Timely && delay > ReleaseDeadline+c.ClockTolerance {
-				c.report("late_release", "%s received round %d after %s", stream.Name, round, delay.Round(time.Millisecond))
+			earliest := c.GetEarliestRelease(round)
+			// A further outage interrupts a long backlog, whose remaining rounds then count from the end of that one.
+			backlogEnd = skipOutages(c.Outages, max(backlogEnd, earliest), backlogRoundDuration).Add(backlogRoundDuration)
+			if excess := delivery.ReceivedAt.Sub(max(earliest.Add(ReleaseDeadline), backlogEnd)); stream.Timely && excess > c.ClockTolerance {
+				c.report("late_release", "%s received round %d after %s, which is %s late",
+					stream.Name, round, delivery.ReceivedAt.Sub(earliest).Round(time.Millisecond), excess.Round(time.Millisecond))
 			}
 		}
 		if (stream.Timely || stream.Final) && expected <= c.LastRound {
