@@ -36,6 +36,8 @@ type Exchange struct {
 	releases releaseBatcher
 	// replayGateway was the first to complete the watch of the latest round that has asked all gateways.
 	replayGateway atomic.Pointer[endpoint]
+	// authorizations maps a gateway's identity to its latest authorization.
+	authorizations sync.Map
 	// warnings maps a warning's subject to its *rate.Sometimes.
 	warnings       sync.Map
 	triggerQueries rate.Sometimes
@@ -87,10 +89,31 @@ func (e *Exchange) IssueToken(lifetime time.Duration) (string, error) {
 }
 
 func newAuthorizedRequest[T any](e *Exchange, gateway *endpoint, message *T) (*connect.Request[T], error) {
-	token, err := credential.IssueGatewayToken(e.holder.Key, e.client.GetChain().MarketID, gateway.member.Identity, tokenLifetime)
+	header, err := e.getAuthorization(gateway.member.Identity)
 	request := connect.NewRequest(message)
-	request.Header().Set("Authorization", "Bearer "+e.holder.AttachGrant(token))
+	request.Header().Set("Authorization", header)
 	return request, err
+}
+
+// authorization is the header for one gateway during one second of Unix time.
+type authorization struct {
+	second int64
+	header string
+}
+
+// getAuthorization signs one token a second for each gateway. An expiry is in whole seconds, so a further one would be the same.
+func (e *Exchange) getAuthorization(gateway network.Identity) (string, error) {
+	second := time.Now().Unix()
+	if cached, isCached := e.authorizations.Load(gateway); isCached && cached.(authorization).second == second {
+		return cached.(authorization).header, nil
+	}
+	token, err := credential.IssueGatewayToken(e.holder.Key, e.client.GetChain().MarketID, gateway, tokenLifetime)
+	if err != nil {
+		return "", err
+	}
+	header := "Bearer " + e.holder.AttachGrant(token)
+	e.authorizations.Store(gateway, authorization{second, header})
+	return header, nil
 }
 
 // mayBeRefusedBySuccessors reports whether a call that has started with chain, and has failed with err, must be repeated.
