@@ -21,6 +21,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
+// MaxConcurrentExports overlaps the requests, checks and syncs of small rounds. One at a time can be slower than the rounds arrive.
+const MaxConcurrentExports = 32
+
 const (
 	// roundsPerSubdirectory rounds take under three hours at one a second, so a year has about 3,200 subdirectories.
 	roundsPerSubdirectory = 10_000
@@ -28,8 +31,6 @@ const (
 	proofTimeout = time.Second
 	// maxVersionCount bounds the exports of one round. Each recovery of the gateways can add one.
 	maxVersionCount = 100
-	// maxConcurrentExports overlaps the requests, checks and syncs of pending rounds. One at a time can be slower than the rounds arrive.
-	maxConcurrentExports = 8
 
 	marketFileName       = ".market"
 	pendingDirectoryName = ".pending"
@@ -84,7 +85,7 @@ func (d *Directory) GetPath(round network.Round) string {
 }
 
 // Add returns once the bids of opened are on the disk: in its export or, if its proof takes over a second, in a file for Run.
-// A round of a batch gets that file at once, because its proof waits for the batch's last round.
+// A round of a batch gets that file at once, because its proof waits for the batch's last round. Calls may be concurrent.
 func (d *Directory) Add(ctx context.Context, opened *client.OpenedRound) error {
 	round := opened.Release.Round
 	entry, err := d.client.GetScheduleEntry(ctx, round)
@@ -104,7 +105,9 @@ func (d *Directory) Add(ctx context.Context, opened *client.OpenedRound) error {
 		if !hasTimedOut || ctx.Err() != nil {
 			return err
 		}
-		d.warn(fmt.Sprintf("round %d has no proof yet; its bids are saved, and its export and those of later rounds follow with their proofs", round))
+		if !d.hasBacklog.Swap(true) {
+			d.warn(fmt.Sprintf("round %d has no proof yet; its bids are saved, and its export and those of later rounds follow with their proofs", round))
+		}
 	}
 	if err := d.savePending(ctx, entry, opened); err != nil {
 		return err
@@ -172,7 +175,7 @@ func (d *Directory) Flush(ctx context.Context) error {
 		}
 		isEmpty := true
 		exports, exportContext := errgroup.WithContext(ctx)
-		exports.SetLimit(maxConcurrentExports)
+		exports.SetLimit(MaxConcurrentExports)
 		for _, entry := range entries {
 			var round network.Round
 			if _, err := fmt.Sscanf(entry.Name()+"\n", pendingNameFormat+"\n", &round, new([]byte), new(bool)); err != nil || !entry.Type().IsRegular() {

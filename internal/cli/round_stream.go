@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net"
 	"sync"
@@ -21,6 +22,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
+
+// maxSmallRoundBids bounds the rounds that wait in memory beside their exports: 32 of them hold at most 530 MB of bids and payloads.
+const maxSmallRoundBids = 500
 
 // delivery decides when the cursor passes a round.
 type delivery interface {
@@ -215,30 +219,90 @@ func (r *roundStream) streamFrom(service *serviceExchange, first network.Round) 
 	return nil
 }
 
+// queuedRound is an opened round that waits for its turn in the output.
+type queuedRound struct {
+	opened *client.EarlyRound
+	isLast bool
+	// saveExport starts the export unless it is under way, and returns its result.
+	saveExport func() error
+	// isDelivered is closed once the cursor may pass the round.
+	isDelivered chan struct{}
+}
+
+// deliverRounds prints and passes one round at a time, so that a crash repeats at most one. Only the exports overlap.
 func (r *roundStream) deliverRounds(service *serviceExchange, first network.Round) error {
-	for opened, err := range service.openRounds(r.ctx, first) {
-		if err = errors.Join(err, r.ctx.Err()); err == nil {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	queue := make(chan queuedRound, evidence.MaxConcurrentExports)
+	var openError error
+	tasks.Go(func() {
+		defer close(queue)
+		openError = r.queueRounds(ctx, service.openRounds(ctx, first), queue, &tasks)
+	})
+	for queued := range queue {
+		if err := r.deliverRound(queued); err != nil {
+			return err
+		}
+		close(queued.isDelivered)
+	}
+	return openError
+}
+
+// queueRounds starts the exports of small rounds ahead of their turn, because each mostly waits for its proof and its syncs.
+// Any other round is delivered before the next one is taken, and is printed before its export competes for the cores.
+func (r *roundStream) queueRounds(ctx context.Context, rounds iter.Seq2[*client.EarlyRound, error], queue chan<- queuedRound, tasks *sync.WaitGroup) error {
+	for opened, err := range rounds {
+		if err = errors.Join(err, ctx.Err()); err == nil {
 			err = r.recomputeRound(r.session, &opened.OpenedRound)
 		}
-		if err == nil && r.lease != nil {
-			err = r.lease.WaitValid(r.ctx)
-		}
 		if err != nil {
 			return err
 		}
-		round, isLast := opened.Release.Round, r.isLast()
-		r.delivery.startRound(round, isLast)
-		if err = r.printOpenedRound(opened, r.isEarly); err == nil && r.exports != nil {
-			err = r.exports.Add(r.ctx, &opened.OpenedRound)
+		queued := queuedRound{opened: opened, isLast: r.isLast(), isDelivered: make(chan struct{}), saveExport: sync.OnceValue(func() error {
+			if r.exports == nil {
+				return nil
+			}
+			return r.exports.Add(ctx, &opened.OpenedRound)
+		})}
+		select {
+		case queue <- queued:
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
-		if err != nil {
-			return err
+		if r.exports != nil && len(opened.Bids) <= maxSmallRoundBids {
+			tasks.Go(func() { _ = queued.saveExport() }) // deliverRound gets the error.
+		} else {
+			select {
+			case <-queued.isDelivered:
+			case <-ctx.Done():
+			}
 		}
-		if err := r.delivery.finishRound(r.ctx, round, isLast); err != nil || isLast {
-			return err
+		if queued.isLast {
+			break
 		}
 	}
 	return nil
+}
+
+func (r *roundStream) deliverRound(queued queuedRound) error {
+	err := r.ctx.Err()
+	if err == nil && r.lease != nil {
+		err = r.lease.WaitValid(r.ctx)
+	}
+	if err != nil {
+		return err
+	}
+	round := queued.opened.Release.Round
+	r.delivery.startRound(round, queued.isLast)
+	if err := r.printOpenedRound(queued.opened, r.isEarly); err != nil {
+		return err
+	}
+	if err := queued.saveExport(); err != nil {
+		return err
+	}
+	return r.delivery.finishRound(r.ctx, round, queued.isLast)
 }
 
 func isBeforeSchedule(err error) bool {

@@ -2,8 +2,10 @@ package cli_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -16,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -86,6 +89,37 @@ func TestRoundStreamSurvivesPowerLoss(t *testing.T) {
 		output := &hookedFile{onSync: func() error { return errDisk }}
 		require.ErrorIs(t, streamRounds(t, output, cursorPath), errDisk)
 		require.Equal(t, readNumber(t, output.Bytes(), "round"), readCursor(t, cursorPath))
+	})
+
+	// A round whose proof is slow has its bids in a pending file.
+	hasSavedBids := func(exportPath string, round int) bool {
+		pending, _ := filepath.Glob(filepath.Join(exportPath, ".pending", fmt.Sprintf("round-%020d-*", round)))
+		info, err := os.Stat(filepath.Join(exportPath, "0000000000", fmt.Sprintf("round-%d.jsonl", round)))
+		return len(pending) > 0 || (err == nil && info.Mode().IsRegular())
+	}
+
+	t.Run("exports run ahead of the output, up to the last round of --count", func(t *testing.T) {
+		cursorPath, exportPath, first := filepath.Join(t.TempDir(), "cursor.json"), t.TempDir(), 0
+		output := &hookedFile{onSync: func() error {
+			first = cmp.Or(first, readCursor(t, cursorPath))
+			wait.Until(t, wait.NewCheck("the bids of the last round", func() bool { return hasSavedBids(exportPath, first+2) }))
+			return nil
+		}}
+		require.NoError(t, streamRounds(t, output, cursorPath, "--export-dir", exportPath))
+		require.False(t, hasSavedBids(exportPath, first+3))
+	})
+
+	t.Run("the cursor passes no round whose export has failed", func(t *testing.T) {
+		cursorPath, exportPath := filepath.Join(t.TempDir(), "cursor.json"), t.TempDir()
+		connection, _ := devnettest.Connect(t, cluster)
+		latest, err := connection.GetLatestRelease(devnettest.NewContext(t))
+		require.NoError(t, err)
+		require.NoError(t, os.MkdirAll(filepath.Join(exportPath, "0000000000", fmt.Sprintf("round-%d.jsonl", latest.Round+1)), 0o700))
+		err = streamRounds(t, io.Discard, cursorPath, "--from", fmt.Sprint(latest.Round), "--export-dir", exportPath)
+		require.ErrorContains(t, err, "is not a regular file")
+		for round := int(latest.Round); round < readCursor(t, cursorPath); round++ {
+			require.True(t, hasSavedBids(exportPath, round), "round %d", round)
+		}
 	})
 
 	t.Run("a torn line does not absorb the repeated round", func(t *testing.T) {

@@ -39,6 +39,10 @@ func Replace(path string, permissions fs.FileMode, write func(io.Writer) error) 
 // Save writes a file. If path holds any bytes, decide chooses which contents stay, and its error becomes ErrConflict.
 func Save(ctx context.Context, path string, permissions fs.FileMode, write func(io.Writer) error, decide DecideFunc) error {
 	return writeFile(path, permissions, write, func(fresh *renameio.PendingFile) error {
+		// Sync before the lock, so that the writers of one directory do not wait for each other's disk writes.
+		if err := fresh.Sync(); err != nil {
+			return err
+		}
 		// Without the lock, two writers could both find no file. A hard link would show that too, but not every file system has links.
 		lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
 		defer lock.Close()
