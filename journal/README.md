@@ -237,6 +237,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [recorded-facts-check](recorded-facts-check.md) | Anchor states, verified repair and credentials, on real processes | |
 | [client-check](client-check.md) | The clients' fixes on real processes, and a second reading of changed tests | |
 | [witness-check](witness-check.md) | The witness rule, on real processes | |
+| [review-of-changed-checks](review-of-changed-checks.md) | The checker, the removed tests and the promises against c8ecc101, and commits that had no tester | |
 
 ## Measurements
 
