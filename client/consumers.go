@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"connectrpc.com/connect"
 
@@ -83,6 +84,10 @@ func (e *Exchange) RemoveConsumer(ctx context.Context, name string) error {
 	list, err := e.fetchConsumers(ctx)
 	if err == nil && findConsumer(list, name) == nil {
 		err = ErrUnknownConsumer
+	} else if err == nil {
+		// A renewal without the lease changes nothing, so its refusal of another owner is final even if a gateway is silent.
+		probe := &tuvalov1.UpdateConsumerRequest{Name: name, Holder: rand.Uint64() | 1}
+		list, err = callConsumers(ctx, e, callNodes, probe, tuvalov1connect.ConsumerServiceClient.UpdateConsumer)
 	}
 	for err == nil && findConsumer(list, name) != nil {
 		request := &tuvalov1.RemoveConsumerRequest{Name: name, RemovalCount: list.GetRemovalCount()}

@@ -89,7 +89,8 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 	if output.Role == string(network.RoleGateway) {
 		advice = fmt.Sprintf("rounds %s may lack acknowledged bids, and open only with --accept-incomplete\n"+
 			"if the group had lost its majority, recent enrolments and changes of the cutoff may be lost: check them\n"+
-			"in that case all delegated credentials have ended: issue new ones", output.IncompleteRounds)
+			"in that case all delegated credentials have ended: issue new ones\n"+
+			"if \"tuvalo consumer list\" shows the consumer recovery, no bid expires: check the others, then remove it", output.IncompleteRounds)
 	}
 	if len(output.IncompleteAuctions) > 0 {
 		advice += fmt.Sprintf("\nthe auctions %q may lack acknowledged bids: ask the traders of those that are open to submit again", output.IncompleteAuctions)

@@ -15,3 +15,6 @@ A consumer that the root key adds belongs to it alone. Letting the first holder 
 Any reader can still add a consumer of its own, which delays the expiry and raises the alert.
 
 Test: `cli.TestOnlyItsOwnerAndTheRootKeyChangeAConsumer`, whose stream with another credential succeeded before.
+
+**A later finding.** While one gateway was silent or rejoining, the refused removal of another owner's consumer ended with an unknown outcome. The client now asks first, with a renewal that changes nothing.
+`recoverytest.TestRemovalOfAnotherOwnersConsumerIsRefusedBesideASilentGateway` failed before.

@@ -26,3 +26,6 @@ gives a timeout instead of a refusal, and `status`, `market list` and the lookup
 
 `markettest.TestNodeWithoutARegistryDeniesNoRoundOrRoster`, `client.TestStaleGatewaysCannotDenyAMarket`, `client.TestUnconfirmedRosterDeniesNoMarket`,
 `client.TestStaleGatewaysCannotDenyAScheduledRound`, and `sdk/typescript/test/stale-nodes.test.js`.
+
+A later report of such refusals after an outage of the registry did not reproduce. Two runs with 4 keypers, epochs of 4 s and six outages of 1 to 12 s each had 121 refusals, on a heavily loaded machine.
+None was for a round that a client had sealed to before, or that its own message called scheduled.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -89,4 +90,26 @@ func TestRecoveryKeepsTheRoundsOfAConsumerThatWasMovedBack(t *testing.T) {
 	r.recoverGroup(r.gateways, false)
 	require.NoError(t, r.exchange.RemoveConsumer(r.ctx, "setup"))
 	r.requireRetainedUntilRemoval(unread)
+}
+
+// A gateway that does not answer would leave the outcome of a removal unknown.
+func TestRemovalOfAnotherOwnersConsumerIsRefusedBesideASilentGateway(t *testing.T) {
+	t.Parallel()
+	r := startConsumerRun(t, 3)
+	r.addConsumer("settlement", 0)
+	reader, err := r.client.IssueCredential(r.ctx, r.ExchangeKey, "reader", time.Hour, client.ScopeReadBids)
+	require.NoError(t, err)
+	require.NoError(t, r.gateways[0].Pause())
+	defer func() { require.NoError(t, r.gateways[0].Resume()) }()
+	// Each client tries the gateways in its own order.
+	for range 6 {
+		connection, err := client.New(r.Genesis, client.Options{})
+		require.NoError(t, err)
+		defer connection.Close()
+		delegate, err := connection.NewExchangeWithCredential(reader)
+		require.NoError(t, err)
+		err = delegate.RemoveConsumer(r.ctx, "settlement")
+		require.ErrorContains(t, err, "permission_denied")
+		require.NotErrorIs(t, err, client.ErrUnknownOutcome)
+	}
 }
