@@ -20,10 +20,19 @@ first task starts. A reserve like the gateways' was rejected: it can be used up,
 A model that tested random faults found that one flipped bit in a copy of `tuvalo.binding` still kept a registry node or a gateway from starting on a full disk.
 Opening the directory rewrote that copy before any write could wait or use the reserve. If it finds no space, a task now rewrites it later. Only a directory with neither file, such as a new one, still needs space to open.
 
+## With a full log of countersignatures
+
+The script that had found this bug failed again, twice in two runs, after the countersignatures had moved to a frame log. The nodes neither exited nor ticked.
+A commit's frame replaces the previous marker, so the first write that a full disk refuses is usually a marker. `framelog.Open` then wrote that marker, and waited for space before
+the clock had started. The tests had missed it, because they filled the disk of a stopped node. The auction log opens in the same way.
+
+`Open` now rewrites and syncs the last frame in place, and leaves its marker to a later start if no page is free. With three of five full disks, 8 rounds in 8 s were released instead of 0.
+A copy-on-write file system needs space for that rewrite too, so a node there still waits. A mere fsync would need none, but proves nothing after a failed one.
+
 ## Cost
 
 An error other than a full disk now ends the node just after its start instead of during it.
 
 ## Test
 
-`TestNodeStartsOnAFullDiskAndRejoinsOnceSpaceIsFreed` and `TestNodeWithADamagedBindingStartsOnAFullDiskAndRewritesItLater`
+`TestNodeStartsOnAFullDiskAndRejoinsOnceSpaceIsFreed`, `TestNodeWithADamagedBindingStartsOnAFullDiskAndRewritesItLater` and `framelog.TestOpenNeedsNoSpaceAfterACommitHasFilledTheDisk`

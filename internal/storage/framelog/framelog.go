@@ -15,6 +15,7 @@
 //   - A commit shares no page with an earlier one, so a torn write damages no synced frame.
 //   - A commit is recovered entirely or not at all.
 //   - Everything that Open returns is durable.
+//   - Open of an existing log needs no free page, so a node can start on a disk that a commit has filled.
 //
 // Invalid pages before a valid frame are damage, and those at the end are a torn write. Open skips both. It does
 // not detect a truncated or deleted file, whose shares are obtained again when they are needed.
@@ -22,6 +23,7 @@ package framelog
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -156,8 +158,21 @@ func (l *Log) adoptFile(file *logFile, scan *fileScan) error {
 		}
 		// The last frame may exist only in the page cache. An fsync alone is not
 		// enough: after a failed fsync, Linux marks the unwritten pages clean.
-		return l.commitFrame(handle, file.name, scan.frames[len(scan.frames)-1])
+		last := scan.frames[len(scan.frames)-1]
+		if l.isOutOfSpace(file.name, last.getEnd()) {
+			return l.syncFrame(handle, file.name, last) // A later Open writes the marker.
+		}
+		return l.commitFrame(handle, file.name, last)
 	})
+}
+
+// isOutOfSpace tries to allocate the page at offset, without waiting for space. It leaves other errors to the page's write.
+func (l *Log) isOutOfSpace(name string, offset int) bool {
+	handle, err := l.directory.OpenNonBlocking(name)
+	if err == nil {
+		err = errors.Join(handle.Preallocate(int64(offset), pageSize), handle.Close())
+	}
+	return datadir.IsOutOfSpace(err)
 }
 
 func (l *Log) writeFrame(handle vfs.File, name string, f frame) error {
@@ -165,11 +180,15 @@ func (l *Log) writeFrame(handle vfs.File, name string, f frame) error {
 	return err
 }
 
-func (l *Log) commitFrame(handle vfs.File, name string, f frame) error {
+func (l *Log) syncFrame(handle vfs.File, name string, f frame) error {
 	if err := l.writeFrame(handle, name, f); err != nil {
 		return err
 	}
-	if err := handle.SyncData(); err != nil {
+	return handle.SyncData()
+}
+
+func (l *Log) commitFrame(handle vfs.File, name string, f frame) error {
+	if err := l.syncFrame(handle, name, f); err != nil {
 		return err
 	}
 	return l.writeFrame(handle, name, frame{offset: f.getEnd()})

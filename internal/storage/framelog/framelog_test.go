@@ -87,6 +87,29 @@ func TestRestartSyncsFrameFromPageCache(t *testing.T) {
 	}
 }
 
+func TestOpenNeedsNoSpaceAfterACommitHasFilledTheDisk(t *testing.T) {
+	fileSystem := faultfs.NewCrashFS(1)
+	disk := faultfs.NewQuotaFS(fileSystem)
+	log, _ := openTestLog(t, datadirtest.Open(t, disk))
+	require.NoError(t, log.Commit(0, 1, []byte("a")))
+	disk.SetFree(0, 0)
+	// The frame replaces the previous marker, so only its own marker needs a new page.
+	require.ErrorIs(t, log.Commit(0, 1, []byte("b")), syscall.EDQUOT)
+	require.NoError(t, log.directory.Close())
+
+	log, labels := openTestLog(t, datadirtest.Open(t, disk))
+	require.Equal(t, "ab", labels)
+	_, labels = openTestLog(t, datadirtest.Open(t, fileSystem.LosePowerKeeping(0)))
+	require.Equal(t, "ab", labels, "after a power loss")
+	require.NoError(t, log.directory.Close())
+
+	disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)
+	log, _ = openTestLog(t, datadirtest.Open(t, disk))
+	scan, err := readFile(log.directory, log.files[0].name)
+	require.NoError(t, err)
+	require.True(t, scan.isConfirmed, "an Open with free space has not written the marker")
+}
+
 func TestPruneBoundsSize(t *testing.T) {
 	directory := datadirtest.Open(t, vfs.NewMem())
 	log, _ := openTestLog(t, directory)
