@@ -63,16 +63,21 @@ func CompressValues(encoded []byte, values []bls12381.GT) []byte {
 // DecompressValues decodes ValueSize bytes of encoded into each of values. Every result is cyclotomic, but need not
 // be in GT. It is 1 exactly if the encoding is refused: a coordinate is not below p, or b1 is 0.
 func DecompressValues(values []bls12381.GT, encoded []byte) {
-	// Until the last step, C0 of a value holds b, and C1 holds c and d. A refused encoding has the denominators 0, and so m = 0.
+	DecompressWithParameters(values, make([]bls12381.E6, len(values)), encoded)
+}
+
+// DecompressWithParameters is DecompressValues, and also sets parameters[i] to the b of values[i], unless that is 1.
+func DecompressWithParameters(values []bls12381.GT, parameters []bls12381.E6, encoded []byte) {
+	// Until the last step, C1 of a value holds c and d. A refused encoding has the denominators 0, and so m = 0.
 	denominators := slices.Grow(make([]bls12381.E2, 0, 64), len(values))[:len(values)]
 	for i := range values {
-		values[i].C0 = parseCoordinates((*[ValueSize]byte)(encoded[i*ValueSize:]))
-		denominators[i] = triple(*denominators[i].MulByNonResidue(&values[i].C0.B1))
+		parameters[i] = parseCoordinates((*[ValueSize]byte)(encoded[i*ValueSize:]))
+		denominators[i] = triple(*denominators[i].MulByNonResidue(&parameters[i].B1))
 	}
 	invertAll(denominators)
 	for i := range values {
 		var term bls12381.E2
-		b, c, d, denominator := &values[i].C0, &values[i].C1.B0, &values[i].C1.B2, &denominators[i]
+		b, c, d, denominator := &parameters[i], &values[i].C1.B0, &values[i].C1.B2, &denominators[i]
 		b.B2 = triple(*term.Square(&b.B0))
 		b.B2.Add(&b.B2, &xi).Mul(&b.B2, denominator)
 		c.Square(&b.B1).Sub(c, term.Mul(&b.B0, &b.B2))
@@ -86,7 +91,7 @@ func DecompressValues(values []bls12381.GT, encoded []byte) {
 		var one bls12381.E2
 		z, m := &values[i], denominators[i].Double(&denominators[i])
 		factor := triple(*m)
-		z.C0.MulByE2(&z.C0, &factor)
+		z.C0.MulByE2(&parameters[i], &factor)
 		z.C0.B0.Double(&z.C0.B0).Sub(one.SetOne(), &z.C0.B0)
 		z.C1.B0.Mul(&z.C1.B0, &factor)
 		z.C1.B1.Double(m)

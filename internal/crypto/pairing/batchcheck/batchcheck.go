@@ -75,18 +75,31 @@ func (c *Check) AddPoints(points []bls12381.G1Affine) []Term {
 // Allocate allocates about 1 MB, which AddValues otherwise does.
 func (c *Check) Allocate() { c.products.allocate() }
 
+// decodedBatch is the scratch memory of AddValues. indexes lists the terms whose values are not 1.
+type decodedBatch struct {
+	parameters [BatchSize]bls12381.E6
+	indexes    [BatchSize]int
+}
+
+var decodedBatches = sync.Pool{New: func() any { return new(decodedBatch) }}
+
 // AddValues decompresses the claimed pairing of each of terms into values, and adds it to the tests. It takes each term once.
 func (c *Check) AddValues(terms []Term, encoded []byte, values []bls12381.GT) {
-	pairing.DecompressValues(values, encoded)
-	acceptedCount := len(terms)
+	decoded := decodedBatches.Get().(*decodedBatch)
+	defer decodedBatches.Put(decoded)
+	pairing.DecompressWithParameters(values, decoded.parameters[:], encoded)
+	acceptedCount, indexes := len(terms), decoded.indexes[:0]
 	for i := range terms {
-		if terms[i].Point.IsInfinity() {
+		switch {
+		case terms[i].Point.IsInfinity():
 			values[i].SetOne()
-		} else if values[i].IsOne() {
+		case values[i].IsOne():
 			acceptedCount--
+		default:
+			indexes = append(indexes, i)
 		}
 	}
-	c.products.addValues(terms, values)
+	c.products.addValues(terms, decoded.parameters[:], indexes)
 	c.missingCount.Add(-int64(acceptedCount))
 }
 

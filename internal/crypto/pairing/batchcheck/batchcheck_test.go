@@ -118,6 +118,29 @@ func TestCorrectValuesPass(t *testing.T) {
 	}
 }
 
+// The buckets multiply parameters, while the keys derive from the decompressed values, so the two must agree also outside GT.
+func TestProductsEqualThoseOfTheDecompressedValues(t *testing.T) {
+	f := newFixture(BatchSize)
+	for i, cofactor := 0, newElementOfOrder(getCyclotomicOrder()); i < BatchSize; i += 2 {
+		f.values[i].Mul(&f.values[i], cofactor)
+	}
+	encoded := pairing.CompressValues(nil, f.values)
+	f.points[3] = bls12381.G1Affine{}
+	clear(encoded[5*pairing.ValueSize:][:pairing.ValueSize])
+	forEachArithmetic(func(name string) {
+		check, values := New(), make([]bls12381.GT, BatchSize)
+		terms := check.AddPoints(f.points)
+		check.AddValues(terms, encoded, values)
+		for test := range TestCount {
+			expected := new(bls12381.GT).SetOne()
+			for i, term := range terms {
+				expected.Mul(expected, new(bls12381.GT).Exp(values[i], big.NewInt(2*int64(term.weights[test])-255)))
+			}
+			require.Equal(t, *expected, check.products.computeProduct(test), "%s: test %d", name, test)
+		}
+	})
+}
+
 func TestWrongValuesFail(t *testing.T) {
 	f := newFixture(BatchSize + 6)
 	f.points[7], f.values[7] = f.points[6], f.values[6]

@@ -123,6 +123,14 @@ func (c *checker[E]) checkTower(firstPattern int) {
 		expected.Double(&xs[lane]).MulBy01(&ys[lane].C0.B0, &ys[lane].C1.B0)
 	})
 
+	xs = c.fill12(x, firstPattern)
+	c.multiplyTorus(x, (*[3][2]E)(y[:3]))
+	c.check12("multiplyTorus", x, func(lane int, expected *bls12381.GT) {
+		factor := bls12381.GT{C0: bls12381.E6{B0: ys[lane].C0.B0, B1: ys[lane].C1.B0, B2: ys[lane].C0.B1}}
+		factor.C1.B1.SetOne()
+		expected.Double(&xs[lane]).Double(expected).Mul(expected, &factor)
+	})
+
 	// Both sides evaluate the same polynomials, so the input need not be cyclotomic.
 	xs = c.fill12(x, firstPattern)
 	c.squareCyclotomic(x, 1)

@@ -35,6 +35,7 @@ func benchmarkEngine[E any](b *testing.B, e *engine[E]) {
 		{"multiply12", func() { p.multiply12(x, x, y) }},
 		{"squareMiller", func() { p.squareMiller(x) }},
 		{"multiplyLine", func() { p.multiplyLine(x, &p.line) }},
+		{"multiplyTorus", func() { p.multiplyTorus(x, (*[3][2]E)(y[:3])) }},
 		{"squareCompressed", func() { p.squareCompressed(x) }},
 		{"Pair", func() { group.pair(lines, points[:e.laneCount], results[:]) }},
 		{"DecodePoints", func() { d.decodePoints(encoded[:e.laneCount], points[:], valid[:]) }},

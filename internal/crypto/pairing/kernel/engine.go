@@ -113,10 +113,16 @@ func (e *engine[E]) register() {
 		},
 		Pack:   e.pack,
 		Unpack: e.unpack,
-		MultiplyPacked: func(multiplications []Multiplication[Packed]) {
+		MultiplyPacked: func(multiplications []Multiplication[Packed, Packed]) {
 			m := packedMultipliers.Get().(*packedMultiplier[E])
 			defer packedMultipliers.Put(m)
 			m.multiplyPacked(multiplications)
+		},
+		PackBothSigns: e.packBothSigns,
+		MultiplyTorus: func(multiplications []Multiplication[Packed, Packed6]) {
+			m := packedMultipliers.Get().(*packedMultiplier[E])
+			defer packedMultipliers.Put(m)
+			m.multiplyPackedTorus(multiplications)
 		},
 	})
 }

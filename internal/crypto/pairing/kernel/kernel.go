@@ -46,10 +46,13 @@ type Ladder struct {
 // Packed holds one element of Fp12 in the form of one kernel, contiguously.
 type Packed [12][8]uint64
 
-// Multiplication multiplies Product by Factor, or by its conjugate, which is the inverse of a cyclotomic Factor.
-type Multiplication[V any] struct {
-	Product, Factor *V
-	IsConjugate     bool
+// Packed6 is Packed for an element of Fp6.
+type Packed6 [6][8]uint64
+
+// Multiplication multiplies Product by Factor.
+type Multiplication[V, F any] struct {
+	Product *V
+	Factor  *F
 }
 
 // Kernel is the code for one instruction set. Its functions are safe for concurrent use.
@@ -90,7 +93,13 @@ type Kernel struct {
 
 	// MultiplyPacked performs multiplications in order, LaneCount at a time. The Product of
 	// one must not be an operand of another within such a batch.
-	MultiplyPacked func(multiplications []Multiplication[Packed])
+	MultiplyPacked func(multiplications []Multiplication[Packed, Packed])
+
+	// PackBothSigns sets z to b and −b.
+	PackBothSigns func(z *[2]Packed6, b *bls12381.E6)
+
+	// MultiplyTorus is MultiplyPacked in which a Factor b stands for 4·(b + w³). It takes 30 products in Fp instead of 54.
+	MultiplyTorus func(multiplications []Multiplication[Packed, Packed6])
 }
 
 // Supported lists the kernels that this build and CPU can run, fastest first. It is set during

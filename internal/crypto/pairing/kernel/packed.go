@@ -11,16 +11,27 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
-// packedLanes holds the address of each lane's element.
-type packedLanes = [maxLaneCount]*Packed
+// packedLanes and packedLanes6 hold the address of each lane's element.
+type (
+	packedLanes  = [maxLaneCount]*Packed
+	packedLanes6 = [maxLaneCount]*Packed6
+)
 
 // evenIndexes and oddIndexes are the permutations of the generated transposition for AVX-512.
 var evenIndexes, oddIndexes = [8]uint64{0, 2, 4, 6, 8, 10, 12, 14}, [8]uint64{1, 3, 5, 7, 9, 11, 13, 15}
 
 func (c *converter) pack(z *Packed, x *bls12381.GT) {
 	for i, coefficient := range getCoefficients(x) {
-		c.packElement(&z[2*i], &coefficient.A0)
-		c.packElement(&z[2*i+1], &coefficient.A1)
+		c.packLimbs(&z[2*i], c.toLimbs(&coefficient.A0), 1)
+		c.packLimbs(&z[2*i+1], c.toLimbs(&coefficient.A1), 1)
+	}
+}
+
+func (c *converter) packBothSigns(z *[2]Packed6, b *bls12381.E6) {
+	for i, coordinate := range [...]*fp.Element{&b.B0.A0, &b.B0.A1, &b.B1.A0, &b.B1.A1, &b.B2.A0, &b.B2.A1} {
+		x := c.toLimbs(coordinate)
+		c.packLimbs(&z[0][i], x, 1)
+		c.packLimbs(&z[1][i], x, -1)
 	}
 }
 
@@ -30,11 +41,11 @@ func (c *converter) unpack(z *bls12381.GT, x *Packed) {
 	}
 }
 
-// packElement stores the bit patterns that the limbs of x have in a lane.
-func (c *converter) packElement(z *[maxLimbCount]uint64, x *fp.Element) {
-	for i, limb := range c.toLimbs(x) {
-		if z[i] = uint64(limb); c.hasFloatLimbs {
-			z[i] = math.Float64bits(float64(limb))
+// packLimbs stores the bit patterns that the limbs of sign·x have in a lane.
+func (c *converter) packLimbs(z *[maxLimbCount]uint64, x limbs, sign int64) {
+	for i, limb := range x {
+		if z[i] = uint64(sign * limb); c.hasFloatLimbs {
+			z[i] = math.Float64bits(float64(sign * limb))
 		}
 	}
 }
@@ -52,41 +63,48 @@ func (c *converter) unpackElement(x *[maxLimbCount]uint64) fp.Element {
 // packedState is aligned to a cache line, like pairerState.
 type packedState[E any] struct {
 	product, factor fp12[E]
-	negated         E
-	// unused is the operand of the lanes without a multiplication. It stays zero.
-	unused      Packed
-	isConjugate laneMask
+	// These are the operands of the lanes without a multiplication. They stay zero.
+	unused  Packed
+	unused6 Packed6
 }
 
 type packedMultiplier[E any] struct {
 	field[E]
 	*packedState[E]
 	products, factors packedLanes
+	factors6          packedLanes6
 }
 
 // multiplyPacked implements Kernel.MultiplyPacked.
-func (m *packedMultiplier[E]) multiplyPacked(multiplications []Multiplication[Packed]) {
+func (m *packedMultiplier[E]) multiplyPacked(multiplications []Multiplication[Packed, Packed]) {
+	multiplyInLanes(m, multiplications, &m.factors, &m.unused, func() {
+		m.gather(&m.factor, &m.factors)
+		m.multiply12(&m.product, &m.product, &m.factor)
+	})
+}
+
+// multiplyPackedTorus implements Kernel.MultiplyTorus.
+func (m *packedMultiplier[E]) multiplyPackedTorus(multiplications []Multiplication[Packed, Packed6]) {
+	multiplyInLanes(m, multiplications, &m.factors6, &m.unused6, func() {
+		b := (*[3][2]E)(m.factor[:3])
+		m.gather6(b, &m.factors6)
+		m.multiplyTorus(&m.product, b)
+	})
+}
+
+// multiplyInLanes loads each batch into m.product and factors, calls multiplyBatch, and stores m.product.
+func multiplyInLanes[E, F any](m *packedMultiplier[E], multiplications []Multiplication[Packed, F],
+	factors *[maxLaneCount]*F, unusedFactor *F, multiplyBatch func(),
+) {
 	for batch := range slices.Chunk(multiplications, m.laneCount) {
 		for lane := range m.laneCount {
-			m.products[lane], m.factors[lane] = &m.unused, &m.unused
+			m.products[lane], factors[lane] = &m.unused, unusedFactor
 		}
 		for lane := range batch {
-			var mask int64
-			if batch[lane].IsConjugate {
-				mask = -1
-			}
-			m.products[lane], m.factors[lane], m.isConjugate[lane] = batch[lane].Product, batch[lane].Factor, mask
+			m.products[lane], factors[lane] = batch[lane].Product, batch[lane].Factor
 		}
 		m.gather(&m.product, &m.products)
-		m.gather(&m.factor, &m.factors)
-		for i := 1; i < len(m.factor); i += 2 {
-			for j := range m.factor[i] {
-				m.set(&m.negated, &m.factor[i][j])
-				m.negate(&m.negated)
-				m.blend(&m.factor[i][j], &m.negated, &m.isConjugate)
-			}
-		}
-		m.multiply12(&m.product, &m.product, &m.factor)
+		multiplyBatch()
 		m.scatter(&m.products, &m.product)
 	}
 	archsimd.ClearAVXUpperBits()

@@ -34,6 +34,7 @@ var definitions = []definition{
 	{"multiply12", "z, x, y *[6][2]element", "sets z to x·y", defineMultiply12},
 	{"squareMiller", "z *[6][2]element", "sets z to 4z²", defineSquareMiller},
 	{"multiplyLine", "z *[6][2]element, line *[2][2]element", "multiplies z by 2·(line[0] + line[1]·w² + w³)", defineMultiplyLine},
+	{"multiplyTorus", "z *[6][2]element, b *[3][2]element", "multiplies z by 4·(b + w³), for b in Fp6", defineMultiplyTorus},
 	{"divideConjugate", "z *[6][2]element, denominator *element", "sets z/denominator to z^(p⁶-1)", defineDivideConjugate},
 	{"squareCompressed", "z *[6][2]element", "updates coefficients 1, 2, 4 and 5 of the cyclotomic z to those of its square", defineSquareCompressed},
 	{"squareRemainder", "z *[6][2]element", "updates coefficients 0 and 3 of the cyclotomic z to those of its square", defineSquareRemainder},

@@ -57,21 +57,26 @@ func (f *formula) multiply6(x, y vector) vector {
 		add(cross.get(2), p.get(1))))
 }
 
-// multiply6Scaled returns 4·x·y with five Fp2 products, at 0 and the fourth roots of unity. The Miller
-// loop can use it because the final exponentiation removes factors in Fp.
-func (f *formula) multiply6Scaled(x, y vector) vector {
-	evaluate := func(x vector) vector {
-		return join(x.get(0), addAndSubtract(add(x.get(0), x.get(2)), x.get(1)), addAndSubtract(subtract(x.get(0), x.get(2)), multiplyByU(x.get(1))))
-	}
-	p := f.multiply2(evaluate(x), evaluate(y))
+// evaluate6 returns the values of x, as a polynomial in v, at 0 and the fourth roots of unity.
+func evaluate6(x vector) vector {
+	return join(x.get(0), addAndSubtract(add(x.get(0), x.get(2)), x.get(1)), addAndSubtract(subtract(x.get(0), x.get(2)), multiplyByU(x.get(1))))
+}
+
+// interpolate6 returns 4·x·y from the products of the values of evaluate6.
+func interpolate6(p vector) vector {
 	constant := scale(4, p.get(0))
 	halves := addAndSubtract(p.get(1, 3), p.get(2, 4))
 	even := addAndSubtract(halves.get(0), halves.get(1))             // c0 + c4, c2
 	odd := addAndSubtract(halves.get(2), multiplyByU(halves.get(3))) // c3, c1
-	return f.materialize(join(
+	return join(
 		add(constant, multiplyByXi(odd.get(0))),
 		add(odd.get(1), multiplyByXi(subtract(even.get(0), constant))),
-		even.get(1)))
+		even.get(1))
+}
+
+// multiply6Scaled returns 4·x·y with five Fp2 products. The Miller loop can use it because the final exponentiation removes factors in Fp.
+func (f *formula) multiply6Scaled(x, y vector) vector {
+	return f.materialize(interpolate6(f.multiply2(evaluate6(x), evaluate6(y))))
 }
 
 func (f *formula) getNorm2(x vector) vector {
@@ -121,6 +126,16 @@ func defineMultiplyLine(f *formula) {
 	a, b := split12(z)
 	even := f.materialize(add(multiplySparse(a), scale(2, multiplyByV(multiplyByV(b)))))
 	f.reduceInto(z, join12(even, add(multiplySparse(b), scale(2, multiplyByV(a)))))
+}
+
+// (x + y·w)(b + v·w) = (x·b + y·v²) + (y·b + x·v)·w
+func defineMultiplyTorus(f *formula) {
+	z, factors := f.getParameter("z", 6, 2), f.normalize(evaluate6(f.getParameter("b", 3, 2)))
+	multiplyAndAdd := func(x, addend vector) vector {
+		return f.materialize(add(interpolate6(f.multiply2(evaluate6(x), factors)), scale(4, addend)))
+	}
+	x, y := split12(z)
+	f.reduceInto(z, join12(multiplyAndAdd(x, multiplyByV(multiplyByV(y))), multiplyAndAdd(y, multiplyByV(x))))
 }
 
 // The cyclotomic squaring is that of Granger and Scott. With z = A + B·w + C·w² over Fp4, the square

@@ -2,7 +2,7 @@ package main
 
 import "fmt"
 
-// addTranspositions emits the methods that move Fp12 elements between lanes and their packed form.
+// addTranspositions emits the methods that move elements of Fp12 and Fp6 between lanes and their packed form.
 func (p *program) addTranspositions() {
 	// Both forms are read as vectors of bit patterns, in square blocks of lanes and limbs.
 	cast := func(format string, arguments ...any) string {
@@ -16,18 +16,20 @@ func (p *program) addTranspositions() {
 		return cast("%s[i/2][i%%2][%d]", name, firstLimb+offset)
 	}
 	p.addFunction("gather", "sets each lane of z to its element of x",
-		fmt.Sprintf("(*scratch%s) gather(z *[6][2]element%[1]s, x *packedLanes)", p.name), p.emitTransposition(locateLimb, locatePacked))
+		fmt.Sprintf("(*scratch%s) gather(z *[6][2]element%[1]s, x *packedLanes)", p.name), p.emitTransposition(12, locateLimb, locatePacked))
+	p.addFunction("gather6", "is gather for Fp6",
+		fmt.Sprintf("(*scratch%s) gather6(z *[3][2]element%[1]s, x *packedLanes6)", p.name), p.emitTransposition(6, locateLimb, locatePacked))
 	p.addFunction("scatter", "stores each lane of x in its element of z",
-		fmt.Sprintf("(*scratch%s) scatter(z *packedLanes, x *[6][2]element%[1]s)", p.name), p.emitTransposition(locatePacked, locateLimb))
+		fmt.Sprintf("(*scratch%s) scatter(z *packedLanes, x *[6][2]element%[1]s)", p.name), p.emitTransposition(12, locatePacked, locateLimb))
 }
 
 // rowLocator returns the address of one row of a block, or "" if the row lies above the top limb.
 type rowLocator func(parameter string, firstLimb, row int) string
 
-func (p *program) emitTransposition(locateOutput, locateInput rowLocator) string {
+func (p *program) emitTransposition(coordinateCount int, locateOutput, locateInput rowLocator) string {
 	e := newEmitter(p)
 	transpose := map[int]func(rows []string) []string{4: e.transpose4, 8: e.transpose8}[p.laneCount]
-	e.printf("for i := range uint(12) {")
+	e.printf("for i := range uint(%d) {", coordinateCount)
 	for firstLimb := 0; firstLimb < p.limbCount; firstLimb += p.laneCount {
 		rows := make([]string, p.laneCount)
 		for i := range rows {
