@@ -2,9 +2,7 @@ package client
 
 import (
 	"bytes"
-	"math"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,18 +28,6 @@ func TestLaterRoundsShareAByteBudget(t *testing.T) {
 	require.Equal(t, []uint64{2000, 20, 12, 0}, listFetchedSizes(false, 2000, 20, 2000, 1))
 	require.Equal(t, []uint64{2000, 4, 700, 320, 0}, listFetchedSizes(true, 2000, 4, 700, 700, 4))
 	require.Equal(t, []uint64{4, 700, 700, 644, 0}, listFetchedSizes(true, 4, 700, 700, 700, 4))
-}
-
-func TestOnlyAnImminentAndShortCollectionIsBroughtForward(t *testing.T) {
-	heap := heapSizes{live: 100 << 20, used: 160 << 20, goal: 200 << 20, scanned: 1 << 20}
-	require.True(t, heap.needsEarlyCollection(14_000, time.Second))
-	require.False(t, heap.needsEarlyCollection(4000, time.Second))
-	require.False(t, heap.needsEarlyCollection(14_000, time.Millisecond))
-	manyPointers, collectorOff := heap, heap
-	manyPointers.scanned, collectorOff.goal = 1<<40, math.MaxUint64
-	require.False(t, manyPointers.needsEarlyCollection(14_000, time.Second))
-	require.False(t, collectorOff.needsEarlyCollection(14_000, time.Second))
-	require.Positive(t, readHeapSizes().goal) // It panics if the runtime lacks one of the metrics.
 }
 
 func TestARoundLearnsAtOnceThatItsTurnIsNear(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/garbage"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -238,7 +239,7 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 		o.fetcher.job.scheduler.Finish()
 		o.tasks.Go(func() {
 			o.checkBids(ctx)
-			o.collectAheadOfTrigger(len(o.table.keySources))
+			garbage.CollectAheadOfTrigger(len(o.table.keySources), o.triggerTime)
 		})
 	}
 	if o.bids != nil {

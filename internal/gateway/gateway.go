@@ -199,7 +199,7 @@ func (g *gateway) startOpening() {
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
 		Period: chain.Genesis.GetPeriod(), WorkerCount: meter.ReserveCores(), Logger: g.runtime.Log,
-		WaitFinal: g.barrier.WaitClosed, Auctions: g.catalog, LockReleases: g.lockReleaser,
+		WaitFinal: g.barrier.WaitClosed, Auctions: g.catalog, LockReleases: g.lockReleaser, GetTriggerTime: chain.Genesis.GetTriggerTime,
 	})
 	g.runtime.Go("opening", g.opener.Run)
 	g.runtime.OnStatus(g.fillOpeningStatus)

@@ -117,8 +117,13 @@ func CountClientThreads() int {
 }
 
 // Run runs tasks until ctx ends. The contexts of all jobs must end with ctx.
+//
+// Beside processes that wake often, Linux keeps two busy threads on one core while another core is half idle. So if the
+// pool has a thread for each core, each returns to its own between two tasks. See journal/shared-cores.md.
 func (p *Pool) Run(ctx context.Context) {
-	p.runThreads(ctx, func() { p.runTasks(ctx, func(task func()) bool { task(); return false }) })
+	p.runThreads(ctx, func(threadIndex int) {
+		p.runTasks(ctx, func(task func()) bool { task(); return false }, func() { priority.MoveToCore(threadIndex, p.threadCount) })
+	})
 }
 
 // RunAtLowPriority is Run for a process whose other work is more urgent. The threads
@@ -127,13 +132,13 @@ func (p *Pool) Run(ctx context.Context) {
 // A preempted thread delays its task, and every garbage collection of the process has to wait for it. So each task that
 // was starved takes a thread out of use, and each other one returns a thread. See journal/frequent-rounds.md.
 func (p *Pool) RunAtLowPriority(ctx context.Context, logger *slog.Logger) {
-	p.runThreads(ctx, func() { priority.RunLow(logger, func() { p.runTasks(ctx, priority.DetectStarvation) }) })
+	p.runThreads(ctx, func(int) { priority.RunLow(logger, func() { p.runTasks(ctx, priority.DetectStarvation, nil) }) })
 }
 
-func (p *Pool) runThreads(ctx context.Context, runThread func()) {
+func (p *Pool) runThreads(ctx context.Context, runThread func(threadIndex int)) {
 	var threads sync.WaitGroup
-	for range p.threadCount {
-		threads.Go(runThread)
+	for threadIndex := range p.threadCount {
+		threads.Go(func() { runThread(threadIndex) })
 	}
 	<-ctx.Done()
 	p.mutex.Lock()
@@ -142,7 +147,8 @@ func (p *Pool) runThreads(ctx context.Context, runThread func()) {
 	threads.Wait()
 }
 
-func (p *Pool) runTasks(ctx context.Context, runTask func(task func()) (isStarved bool)) {
+// runTasks calls moveThread, if it is set, only while it holds no task, because that call may block.
+func (p *Pool) runTasks(ctx context.Context, runTask func(task func()) (isStarved bool), moveThread func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for ctx.Err() == nil {
@@ -172,6 +178,12 @@ func (p *Pool) runTasks(ctx context.Context, runTask func(task func()) (isStarve
 		p.runningCount--
 		if job.finishedCount++; job.finishedCount == job.taskCount {
 			close(job.done)
+		}
+		if moveThread != nil && len(p.queue) > 0 {
+			p.jobQueued.Signal() // An idle thread takes the next task in the meantime.
+			p.mutex.Unlock()
+			moveThread()
+			p.mutex.Lock()
 		}
 	}
 }

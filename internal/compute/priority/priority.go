@@ -1,4 +1,4 @@
-// Package priority tells the operating system's scheduler which work may wait.
+// Package priority tells the operating system's scheduler which work may wait, and where to run it.
 // Its functions have an effect only on Linux.
 package priority
 

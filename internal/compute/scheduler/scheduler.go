@@ -23,6 +23,9 @@ import (
 // minRoundTrip is presumed even if a worker's delay is 0, as is that of one which starts before the client does.
 const minRoundTrip = 5 * time.Millisecond
 
+// A worker may have moved parts queued for 1/remainingTimePerLead of the time until the job is predicted to end.
+const remainingTimePerLead = 3
+
 // An answer is presumed lost once maxOvertakenCount later ones have passed it. Fewer can do so between a worker's threads.
 const maxOvertakenCount = 3
 
@@ -254,9 +257,10 @@ func (s *Scheduler) movePart(now time.Time, minGain time.Duration) (moved Assign
 	if !coversLoss && latestEnd.Sub(s.predictAnswer(now, moved)) <= minGain {
 		return moved, false
 	}
-	// Predictions improve with every answer, so a move waits
-	// until its target would have one part of work left at its arrival.
-	if target.predictEnd(now, s.startedAt).Sub(now) > max(2*target.delay, minRoundTrip)+target.getWorkTime(s.parts[moved.Part].size) {
+	// Predictions improve with every answer, so a move waits until its target would have one part of work left at its
+	// arrival. That is too little to fill a worker with many threads, so far from the job's end a move comes earlier.
+	lead := max(2*target.delay, minRoundTrip, latestEnd.Sub(now)/remainingTimePerLead)
+	if target.predictEnd(now, s.startedAt).Sub(now) > lead+target.getWorkTime(s.parts[moved.Part].size) {
 		return moved, false
 	}
 	slowest.setMoved(index, true)

@@ -64,6 +64,8 @@ type Config struct {
 	FetchEntry   func(context.Context, network.Round) (*network.ScheduleEntry, error)
 	WorkerCount  int
 	Logger       *slog.Logger
+	// GetTriggerTime affects only when garbage is collected.
+	GetTriggerTime func(network.Round) time.Time
 	// WaitFinal, if set, returns once the bid set of a closed round may be served.
 	WaitFinal func(context.Context, network.Round) error
 }

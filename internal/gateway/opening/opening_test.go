@@ -63,6 +63,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{Cluster: bidlogtest.NewCluster(t), keyReleased: make(chan struct{}), signed: make(chan struct{})}
 	f.service = NewService(Config{
 		NetworkID: f.Chain.ID, Log: f.Leader.Log, Trees: bidtree.NewCache(f.Leader.Log), Releases: f, Period: time.Second, WorkerCount: 2, Logger: slog.Default(),
+		GetTriggerTime: func(network.Round) time.Time { return time.Now().Add(time.Minute) },
 		FetchEntry: func(_ context.Context, round network.Round) (*network.ScheduleEntry, error) {
 			return f.GetEntry(round), nil
 		},

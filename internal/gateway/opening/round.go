@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/garbage"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
@@ -27,6 +28,8 @@ const (
 	farSizeInterval   = time.Second
 	// A round is forgotten idleTimeout after its last request, since a client sends many short ones.
 	idleTimeout = time.Second
+	// The pairings of fewer than minCollectionBidCount bids end too soon to hold up a garbage collection for long.
+	minCollectionBidCount = 2048
 )
 
 // Status is what a gateway knows of a round. A field that is set never changes, and the counts are final with BidSet.
@@ -188,6 +191,7 @@ func (s *Service) followRound(ctx context.Context, state *roundState) {
 		err := s.followSize(ctx, state)
 		if err == nil {
 			close(sizeIsFinal)
+			s.collectGarbage(state)
 		}
 		return err
 	})
@@ -208,6 +212,14 @@ func (s *Service) followRound(ctx context.Context, state *roundState) {
 	group.Go(func() error { return s.followRelease(ctx, state) })
 	if err := group.Wait(); err != nil {
 		state.fail(err)
+	}
+}
+
+// collectGarbage runs once a round has closed. On shared cores, a collection
+// during its opening would stop the intake until every starved pairing thread has run.
+func (s *Service) collectGarbage(state *roundState) {
+	if status, _ := state.getStatus(); status.BidCount >= minCollectionBidCount && status.RoundKey == nil {
+		garbage.CollectAheadOfTrigger(int(status.BidCount), s.GetTriggerTime(s.getOpeningRound(state.round)))
 	}
 }
 

@@ -1,4 +1,7 @@
-package client
+// Package garbage runs a garbage collection before a round's trigger, if it would otherwise fall into the opening.
+//
+// A collection stops every thread of the process, and has to wait for those that the kernel has preempted.
+package garbage
 
 import (
 	"runtime"
@@ -7,7 +10,7 @@ import (
 )
 
 const (
-	// garbagePerKey is allocated after the trigger, mostly by the standard library's AES-GCM.
+	// garbagePerKey is allocated during an opening: in a client mostly by the standard library's AES-GCM, and in a gateway by its intake.
 	garbagePerKey = 2 << 10
 	// A collection that starts minCollectionLead before the trigger time ends in time if it scans at most maxScannedBytes per P.
 	minCollectionLead = 50 * time.Millisecond
@@ -25,7 +28,7 @@ func readHeapSizes() heapSizes {
 	return heapSizes{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()}
 }
 
-// needsEarlyCollection reports whether decrypting with keyCount keys is likely to start a
+// needsEarlyCollection reports whether an opening of keyCount keys is likely to start a
 // garbage collection, and whether that could instead run in the time until the trigger.
 func (h heapSizes) needsEarlyCollection(keyCount int, untilTrigger time.Duration) bool {
 	// The runtime starts a collection after 70 to 95% of the way from the live size to the goal.
@@ -34,9 +37,9 @@ func (h heapSizes) needsEarlyCollection(keyCount int, untilTrigger time.Duration
 		h.scanned <= maxScannedBytes*uint64(runtime.GOMAXPROCS(0))
 }
 
-// collectAheadOfTrigger brings forward a collection that would otherwise stop the client's threads in the middle of the round.
-func (o *opening) collectAheadOfTrigger(keyCount int) {
-	if o.isLive && readHeapSizes().needsEarlyCollection(keyCount, time.Until(o.triggerTime)) {
+// CollectAheadOfTrigger brings forward a collection that is likely to start while a round of keyCount keys is being opened.
+func CollectAheadOfTrigger(keyCount int, triggerTime time.Time) {
+	if readHeapSizes().needsEarlyCollection(keyCount, time.Until(triggerTime)) {
 		runtime.GC()
 	}
 }
