@@ -33,7 +33,7 @@ func (c *Client) ExportRound(ctx context.Context, output io.Writer, opened *Open
 
 // prepareExport merges what opened and fetched show about the anchor.
 func (c bidScope) prepareExport(ctx context.Context, entry *network.ScheduleEntry, opened *OpenedRound, fetched proof.Proof) (_ proof.RoundExport, err error) {
-	export := proof.RoundExport{Entry: entry, Proof: fetched, BidSet: opened.BidSet, Root: opened.Root, GetBid: opened.GetSealedBid}
+	export := proof.RoundExport{Entry: entry, Proof: fetched, BidSet: opened.BidSet, Root: opened.Root, GetBid: opened.GetSealedBid, IsGetBidConcurrent: true}
 	if export.Times, err = c.VerifyTimes(ctx, opened); err != nil {
 		return export, err
 	}

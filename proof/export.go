@@ -2,12 +2,16 @@ package proof
 
 import (
 	"bufio"
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
+	"sort"
+	"sync"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -16,6 +20,12 @@ const ExportFormatVersion = 1
 
 // streamBufferSize holds many bids, and any one in base64.
 const streamBufferSize = 256 << 10
+
+// exportTaskCount tasks encode faster than one thread writes. Their lines take at most about 25 MiB.
+const (
+	exportTaskCount    = 8
+	exportTaskBidCount = 128
+)
 
 // exportHeader is the first line of an export. Each further line is a JSON
 // string with one sealed bid in base64, in commit order, or a timesLine, which precedes the first of its bids.
@@ -54,6 +64,8 @@ type RoundExport struct {
 	Times      TimeRanges
 	// GetBid returns the sealed bid at an index of the commit order.
 	GetBid func(index int) (*bid.Sealed, error)
+	// IsGetBidConcurrent allows concurrent calls of GetBid, in any order.
+	IsGetBidConcurrent bool
 }
 
 // ExportRound streams the file that AuditRound reads. It verifies nothing.
@@ -72,21 +84,47 @@ func ExportRound(output io.Writer, round RoundExport) error {
 // writeLines writes header and then the bids.
 func (round RoundExport) writeLines(output io.Writer, header any) error {
 	buffered := bufio.NewWriterSize(output, streamBufferSize)
-	err := json.NewEncoder(buffered).Encode(header)
-	var line []byte
-	for index := 0; uint64(index) < round.BidSet.BidCount && err == nil; index++ {
-		if len(round.Times) > 0 && round.Times[0].FirstIndex == uint64(index) {
-			_ = json.NewEncoder(buffered).Encode(timesLine{round.Times[0]}) // The next write returns the error.
-			round.Times = round.Times[1:]
-		}
-		var sealed *bid.Sealed
-		if sealed, err = round.GetBid(index); err == nil {
-			line = append(base64.StdEncoding.AppendEncode(append(line[:0], '"'), sealed.Bytes()), '"', '\n')
-			_, err = buffered.Write(line)
-		}
+	if err := json.NewEncoder(buffered).Encode(header); err != nil {
+		return err
 	}
+	err := pipeline.Run(context.Background(), exportTaskCount, func(_ context.Context, submit pipeline.SubmitFunc[[]byte]) (err error) {
+		for first := uint64(0); first < round.BidSet.BidCount && err == nil; first += exportTaskBidCount {
+			encode := sync.OnceValues(func() ([]byte, error) { return round.encodeLines(first, min(first+exportTaskBidCount, round.BidSet.BidCount)) })
+			if !round.IsGetBidConcurrent {
+				if _, err := encode(); err != nil { // The task only returns the lines.
+					return err
+				}
+			}
+			err = submit(encode)
+		}
+		return err
+	}, func(lines []byte) error {
+		_, err := buffered.Write(lines)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	return buffered.Flush()
+}
+
+// encodeLines returns the lines of the bids from first to before end, and of the time ranges that start among them.
+func (round RoundExport) encodeLines(first, end uint64) ([]byte, error) {
+	times := round.Times[sort.Search(len(round.Times), func(i int) bool { return round.Times[i].FirstIndex >= first }):]
+	lines := make([]byte, 0, int(end-first)*2*bid.MinSealedSize)
+	for index := first; index < end; index++ {
+		if len(times) > 0 && times[0].FirstIndex == index {
+			line, err := json.Marshal(timesLine{times[0]})
+			if err != nil {
+				return nil, err
+			}
+			lines, times = append(append(lines, line...), '\n'), times[1:]
+		}
+		sealed, err := round.GetBid(int(index))
+		if err != nil {
+			return nil, err
+		}
+		lines = append(base64.StdEncoding.AppendEncode(append(lines, '"'), sealed.Bytes()), '"', '\n')
+	}
+	return lines, nil
 }
