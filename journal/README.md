@@ -91,6 +91,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [wrongly-sealed-bids](wrongly-sealed-bids.md) | Invalid bids, and bids that decrypt under two keys | In part: trusted keys, by [verified-opening](verified-opening.md) |
 | [verified-opening](verified-opening.md) | The client with workers that it verifies, and what limits it on one machine | |
 | [frequent-rounds](frequent-rounds.md) | Opening ten rounds a second: the trace, a gateway's pairing threads, and a backlog of small rounds | |
+| [shared-cores](shared-cores.md) | A trace of a large round on one machine, the tails of receipts and releases, a cheaper check, and large exports | |
 
 ## Storage
 

@@ -89,7 +89,8 @@ func (round RoundExport) writeLines(output io.Writer, header any) error {
 	}
 	err := pipeline.Run(context.Background(), exportTaskCount, func(_ context.Context, submit pipeline.SubmitFunc[[]byte]) (err error) {
 		for first := uint64(0); first < round.BidSet.BidCount && err == nil; first += exportTaskBidCount {
-			encode := sync.OnceValues(func() ([]byte, error) { return round.encodeLines(first, min(first+exportTaskBidCount, round.BidSet.BidCount)) })
+			end := min(first+exportTaskBidCount, round.BidSet.BidCount)
+			encode := sync.OnceValues(func() ([]byte, error) { return round.encodeLines(first, end) })
 			if !round.IsGetBidConcurrent {
 				if _, err := encode(); err != nil { // The task only returns the lines.
 					return err
