@@ -154,7 +154,7 @@ func New(config Config, input Input) (c *Core, err error) {
 		ID:                        metadata.RaftID,
 		ElectionTick:              int(checkQuorumTimeout / tickInterval),
 		HeartbeatTick:             1,
-		Storage:                   raftStorage{config.Log, metadata, &c.view},
+		Storage:                   &raftStorage{EntryLog: config.Log, initial: metadata, view: &c.view},
 		Applied:                   config.Applied.GetIndex(),
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             MaxMessageBytes,

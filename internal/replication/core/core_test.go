@@ -2,10 +2,13 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
@@ -39,6 +42,47 @@ func TestOnlyAProposalThatHasEnteredTheLogHasAnUnknownOutcome(t *testing.T) {
 	appended := s.proposeCommand(leader)
 	answers, _ := leader.Close()
 	require.Equal(t, []Answer{{appended, Response{Outcome: OutcomeUnknown}}}, answers)
+}
+
+func TestHeartbeatResponsesOfAResumedFollowerCauseOneRead(t *testing.T) {
+	const commandSize, responseCount = 16 << 10, 50
+	s := newScript(t)
+	leader, followers := s.electLeader()
+	paused := s.nodes[followers[0]]
+	s.nodes[followers[0]] = nil
+	s.runEvent(leader, func() { leader.ReportUnreachable(paused.view.RaftID) })
+	for range 2 * MaxMessageBytes / commandSize {
+		s.runEvent(leader, func() { leader.Propose([]*Request{{Command: make([]byte, commandSize)}}) })
+	}
+
+	s.nodes[followers[0]], leader.log.readByteCount = paused, 0
+	response := Envelope{From: paused.view.Self, Raft: &raftpb.Message{
+		Type: raftpb.MsgHeartbeatResp.Enum(), From: new(paused.view.RaftID), To: new(leader.view.RaftID), Term: new(leader.view.Term),
+	}}
+	s.runEvent(leader, func() {
+		leader.ReceiveEnvelopes(slices.Repeat([]Envelope{response}, responseCount))
+		require.InDelta(t, MaxMessageBytes, leader.log.readByteCount, 2*commandSize)
+	})
+	require.Equal(t, leader.view.Last, paused.view.Last)
+}
+
+func TestRepeatedReadReturnsNoReplacedOrCompactedEntry(t *testing.T) {
+	log := newScript(t).startNode(0, true, Input{}).log
+	storage := &raftStorage{EntryLog: log}
+	for term := uint64(2); term <= 3; term++ {
+		var entries []*raftpb.Entry
+		for index := uint64(2); index <= 4; index++ {
+			entries = append(entries, &raftpb.Entry{Term: new(term), Index: new(index), Data: make([]byte, MaxMessageBytes/3)})
+		}
+		require.NoError(t, log.Append(log.GetMetadata(), entries))
+		read, err := storage.Entries(2, 5, MaxMessageBytes)
+		require.NoError(t, err)
+		require.Len(t, read, 2)
+		require.Equal(t, term, read[0].GetTerm())
+	}
+	log.Compact(2)
+	_, err := storage.Entries(2, 5, MaxMessageBytes)
+	require.ErrorIs(t, err, raft.ErrCompacted)
 }
 
 func TestRolledBackFollowerGivesUpItsRaftID(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 // scriptedNode is a Core whose writes end only when the script says so.
 type scriptedNode struct {
 	*Core
-	log   *raftlog.Log
+	log   *countingLog
 	input Input
 	// heldAppend waits while isDiskHung is set.
 	heldAppend *AppendBatch
@@ -29,6 +29,20 @@ type scriptedNode struct {
 	status     Status
 	restart    *Restart
 	answers    []Answer
+}
+
+// countingLog counts the command bytes that Entries returns.
+type countingLog struct {
+	*raftlog.Log
+	readByteCount int
+}
+
+func (l *countingLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	entries, err := l.Log.Entries(low, high, maxSize)
+	for _, entry := range entries {
+		l.readByteCount += len(entry.GetData())
+	}
+	return entries, err
 }
 
 // script runs three voters on one goroutine. Node N has identity {N} and Raft ID N+1.
@@ -55,8 +69,9 @@ func newScript(t *testing.T) *script {
 func (s *script) startNode(index int, isTrusted bool, input Input) *scriptedNode {
 	fileSystem, metadata := vfs.NewMem(), raftlog.Metadata{RaftID: uint64(index + 1), Term: 1, Commit: 1}
 	require.NoError(s, raftlog.Create(fileSystem, "log", metadata))
-	log, err := raftlog.Open(fileSystem, "log", 64<<10)
+	opened, err := raftlog.Open(fileSystem, "log", 64<<10)
 	require.NoError(s, err)
+	log := &countingLog{Log: opened}
 	s.Cleanup(func() { require.NoError(s, log.Close()) })
 	require.NoError(s, log.Reset(metadata, raftlog.Position{Term: 1, Index: 1}))
 	input.Now, input.Roster = s.now, s.roster
