@@ -112,8 +112,14 @@ func (e *Exchange) OpenRoundsEarly(ctx context.Context, first network.Round) ite
 		ticker := time.NewTicker(throttleInterval)
 		defer ticker.Stop()
 		// The window starts small, for a caller that wants only a round or two.
-		for windowSize := 2; ; {
+		for windowSize, hasWaited := 2, false; ; {
 			for len(pending) < windowSize {
+				startNext()
+			}
+			// This also follows each yield, because at a period of throttleInterval every tick may find the oldest key set.
+			// The local clock only selects the window, so a wrong one changes no result.
+			last := min(e.client.genesis.GetDueRound(time.Now().Add(watchHorizon)), next+workingRoundCount)
+			for hasWaited && !pending[0].isKeySet.Load() && len(pending) < maxWatchedRoundCount && next <= last && pending[0].isLive.Load() {
 				startNext()
 			}
 			divideAllowances(pending)
@@ -125,11 +131,7 @@ func (e *Exchange) OpenRoundsEarly(ctx context.Context, first network.Round) ite
 					return
 				}
 			case <-ticker.C:
-				// The local clock only selects the window, so a wrong one changes no result.
-				last := min(e.client.genesis.GetDueRound(time.Now().Add(watchHorizon)), next+workingRoundCount)
-				for !pending[0].isKeySet.Load() && len(pending) < maxWatchedRoundCount && next <= last && pending[0].isLive.Load() {
-					startNext()
-				}
+				hasWaited = true
 			}
 		}
 	}
