@@ -1,7 +1,71 @@
 # Figures and scenarios of 80d1636
 
-A model that wrote none of the measured features took these. [performance.md](../docs/performance.md) has the method and the main tables.
-This page has the other runs, and those that gave no result. Times are ms.
+A model that wrote none of the measured features took these. The page also has the runs that gave no result. Times are ms.
+
+## The main tables
+
+### Method
+
+Each figure is one run on separate virtual machines, whose hosts are shared and differ in speed.
+The five gateways, each opener and the exchange's client have 8 cores, registry nodes 2 and keypers 1. Within a site a round trip takes about 3 ms, and
+traffic passes through a tunnel that uses the machine's own cores. Except in runs with faults, other machines [seal and send the bids](../docs/reference/scenarios.md#a-running-network).
+
+`scenarios/peak.toml` sends 5,000 bids/s, open-loop, each with a fresh encapsulation. Rounds have 4,000 bids, and every tenth has 14,000.
+Every bid is opened and checked. [Scenarios](../docs/reference/scenarios.md) defines the latencies, which are in ms, as p50 / p99.
+The client trusted the gateways' bid keys, so these figures lack the time and traffic of [verifying them](../docs/design/opening.md#lying-workers).
+The CLI and `tuvalo-bench` call `client.ReserveCores`. A Go program without openers should too.
+
+### Opening rounds
+
+`peak` for 320 rounds with 43 of 64 keypers and an MTU of 1,500. The four regions are 80 ms apart, and the client shares one with two gateways.
+"Plaintext" is the [early call](../docs/reference/go-sdk.md#ahead-of-the-signature). The cutoff margin takes time from traders, so the p99 is also given from the cutoff.
+
+| Links | Margin | Open | Plaintext | Their p99 from the cutoff | Release p99 | Acknowledgement | Anchored rounds |
+|---|---|---|---|---|---|---|---|
+| One site, no loss | 200 | 35 / 77 | 35 / 77 | 277, 277 | 38 | 18 / 36 | 320 |
+| with 10 openers | 200 | 32 / 57 | 32 / 57 | 257, 257 | 38 | 18 / 35 | 320 |
+| Four regions, 0.1% loss | 200 | 138 / 173 | 125 / 173 | 373, 373 | 147 | 175 / 200 | 319 |
+| with 10 openers, from the network's start | 200 | 137 / 145 | 107 / 135 | 345, 335 | 145 | 174 / 269 | 320 |
+| Four regions, 1% loss | 400 | 138 / 201 | 122 / 201 | 601, 601 | 152 | 220 / 317 | 320 |
+
+Between regions 0.6% of the bids were too late. Worse links cost bids and anchors. These runs had a 200 ms margin, eight registry nodes and half a core per keyper:
+
+| Four regions | Acknowledged | Open | Refusal | Anchored rounds |
+|---|---|---|---|---|
+| 5% loss | 98% | 141 / 198 | 408 / 1,336 | 48 |
+| 0.1% loss, and links that carry 49% of the load | 40% | 144 / 156 | 386 / 828 | 177 |
+
+### Capacity
+
+One site, with an MTU of 60,000 and no loss. Each market has five gateways and seven openers. The runs lasted 30 s, and ranges are over the markets.
+
+| Markets | Bids/s | Per gateway core | Too late or refused | Acknowledgement p99 | Open p50 | Slowest round |
+|---|---|---|---|---|---|---|
+| 1 | 75,000 | 1,875 | 0.03% | 85 | 205 | 335 |
+| 2 | 150,000 | 1,875 | 0.03% | 80 to 91 | 202 to 210 | 315 to 426 |
+
+Large rounds had four keypers and 40 openers, while 50,000 bids/s arrived:
+
+| Bids in the round | Go SDK | The first and last line of `round open --json` |
+|---|---|---|
+| 300,000 | 159 to 206 in three rounds | 186, 429 |
+| 1,000,000 | 756, and 494 in the next one | 548, 1,278 |
+
+A market with 2,000 bids/s had an open p99 of 38. It was 33 to 40 while another market was overloaded, had lost its majority or was being recovered.
+
+### Faults
+
+The time from the 43rd keyper's start to the last missed key, in one site with an MTU of 1,500, no loss and no bids.
+The outage is simulated by stepping every clock.
+
+| Missed rounds | Epochs | Runs | Last key |
+|---|---|---|---|
+| 605 | Hourly | 3 | 990 to 1,374 |
+| 635 | 20 s | 2 | 1,157 to 1,224 |
+| 3,605 | Hourly | 1 | 3,645 |
+
+The keypers' one core limits that time, so give each two: an hour's backlog otherwise exceeds the 3 s of [promise 3](../docs/promises.md).
+Without openers, a backlog of 2.3 million bids opened in 15 s, limited by the cores of the gateways and the client.
 
 ## A changed method
 
