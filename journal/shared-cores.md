@@ -93,7 +93,15 @@ The kernel is bound by its instruction count. These were counted on paper, in pr
 | Reducing a line's coefficients from shifted copies of `1/y` | 1.4% with AVX2 |
 | Tables per round for sealing, multiplied in lanes | About half of the generator's time, so 5% here and nothing for an exchange. It would be new code on secrets |
 
-None was built.
+None of those was built. A cyclotomic squaring from three squares in Fp2 was. It has 12 products for 14, and 6.5% fewer instructions with AVX2.
+With a copy of the reduction for each shape of sum, a pairing was 11% slower, presumably because the loop no longer fits the cache of decoded instructions.
+With one shared reduction it gains a little, [as before](pairing-avx2.md#each-changes-own-gain), so the float kernels now have it. `avx512` would need 9% more instructions, and keeps its formula.
+
+| µs per pairing on a busy Zen 5, minimum / median of 450 alternating samples | Before | After |
+|---|---|---|
+| `avx2` | 160 / 220 | 157 / 213 |
+| `avx512-float` | 83 / 119 | 84 / 116 |
+| `avx512`, unchanged | 67 / 99 | 67 / 99 |
 
 ## The check's multiplications
 

@@ -83,9 +83,30 @@ func (f *formula) getNorm2(x vector) vector {
 	return add(f.square(x[:1]), f.square(x[1:]))
 }
 
-// square4 returns 3·(a + b·s)² in Fp4 = Fp2[s]/(s² - ξ), where s = w³, with seven Fp products. The factor
-// is applied to the operands, where it is cheapest and where normalizing them also reduces the error.
-func (f *formula) square4(a, b vector) (even, odd vector) {
+// square4 returns the parts of 3·(a + b·s)² in Fp4 = Fp2[s]/(s² - ξ), where s = w³. scaleOdd multiplies the odd part by a constant.
+func (f *formula) square4(a, b vector, scaleOdd func(vector) vector) (even, odd vector) {
+	if !f.program.hasFloatElements() {
+		even, odd = f.square4ByProducts(a, b)
+		return even, scaleOdd(odd)
+	}
+	// Three squares in Fp2 are six products. That repays the longer sums only where a product is expensive.
+	aSquared, bSquared := f.square2(a), f.square2(b)
+	odd = subtract(f.square2(add(scaleOdd(a), b)), add(scaleOdd(scaleOdd(aSquared)), bSquared))
+	return scale(3, add(aSquared, multiplyByXi(bSquared))), scale(3, odd)
+}
+
+// reduceSquare4 reduces the sums of a cyclotomic squaring. With float
+// elements, a copy of the reduction for each shape would overflow the CPU's cache of decoded instructions.
+func (f *formula) reduceSquare4(outputs, x vector) {
+	if f.program.hasFloatElements() {
+		x = f.materialize(x)
+	}
+	f.reduceFused(outputs, x)
+}
+
+// square4ByProducts takes seven Fp products. The factor 3 is
+// applied to the operands, where it is cheapest and where normalizing them also reduces the error.
+func (f *formula) square4ByProducts(a, b vector) (even, odd vector) {
 	a0, a1, b0, b1 := a[:1], a[1:], b[:1], b[1:]
 	scaled := f.normalize(join(scale(3, add(a0, a1)), scale(6, a0), scale(3, add(b0, b1)), scale(6, b0)))
 	aSum, aReal, bSum, bReal := scaled[0:1], scaled[1:2], scaled[2:3], scaled[3:4]
@@ -143,16 +164,16 @@ func defineMultiplyTorus(f *formula) {
 
 func defineSquareCompressed(f *formula) {
 	z := f.getParameter("z", 6, 2)
-	bEven, bOdd := f.square4(z.get(1), z.get(4))
-	cEven, cOdd := f.square4(z.get(2), z.get(5))
-	f.reduceFused(z.get(2, 4, 5, 1), join(
-		subtract(join(bEven, cEven), scale(2, z.get(2, 4))), add(join(bOdd, multiplyByXi(cOdd)), scale(2, z.get(5, 1)))))
+	bEven, bOdd := f.square4(z.get(1), z.get(4), slices.Clone)
+	cEven, cOdd := f.square4(z.get(2), z.get(5), multiplyByXi)
+	f.reduceSquare4(z.get(2, 4, 5, 1), join(
+		subtract(join(bEven, cEven), scale(2, z.get(2, 4))), add(join(bOdd, cOdd), scale(2, z.get(5, 1)))))
 }
 
 func defineSquareRemainder(f *formula) {
 	z := f.getParameter("z", 6, 2)
-	even, odd := f.square4(z.get(0), z.get(3))
-	f.reduceFused(z.get(0, 3), join(subtract(even, scale(2, z.get(0))), add(odd, scale(2, z.get(3)))))
+	even, odd := f.square4(z.get(0), z.get(3), slices.Clone)
+	f.reduceSquare4(z.get(0, 3), join(subtract(even, scale(2, z.get(0))), add(odd, scale(2, z.get(3)))))
 }
 
 // Decompression: z3 = (ξ·z5² + 3·z2² - 2·z4) / 4·z1 and z0 = ξ·(2·z3² + z1·z5 - 3·z2·z4) + 1.
