@@ -333,6 +333,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A late enrolment undid a revocation](bugs/late-enrolment.md)
 - [Rounds are late after a deep drop in link speed, and in a backlog with selective liars](bugs/late-rounds-after-drops-and-with-liars.md)
 - [A leader whose links lost packets kept leading](bugs/leader-with-lossy-links.md)
+- [3% packet loss between regions replaced a healthy leader](bugs/low-loss-between-regions.md)
 - [A leader with a full, hung or slow disk kept leading](bugs/leader-with-slow-storage.md)
 - [Two test tools lost less than a power loss would](bugs/lenient-power-loss-in-tests.md)
 - [The live page called a lost bid stored](bugs/live-page-lost-bid.md)

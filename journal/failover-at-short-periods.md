@@ -69,7 +69,7 @@ Each late heartbeat or late tick raises it to three times the delay, and a false
 | The same with 3% loss, two runs of 75 s | 5 and 6 | 8 and 6, then 5 and 5 |
 
 The last row showed a wrong guess: that more heartbeats are harmless where they gain nothing. Each can be lost and hold up the statuses behind it, so the leader's links look lossier than the others.
-Distant gateways now keep the usual heartbeats and timeout, which gave the last two counts. The remaining elections are false too, and older. The simulated TCP has no fast retransmission, so it may overstate them.
+Distant gateways now keep the usual heartbeats and timeout, which gave the last two counts. The remaining elections were false too, and had [an older cause](bugs/low-loss-between-regions.md). The simulated TCP has no fast retransmission, so it may overstate them.
 
 ## Misses
 

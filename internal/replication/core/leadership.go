@@ -35,7 +35,7 @@ type leadership struct {
 func (l *leadership) recordTick(farthestRoundTrip time.Duration, delays election.Delays) {
 	l.Tick(l.view.Now, farthestRoundTrip)
 	l.recordDelays(delays)
-	l.recordLateness()
+	l.recordLateness(farthestRoundTrip)
 }
 
 // getFarthestRoundTrip returns the round trip to the farthest voter.
@@ -62,7 +62,7 @@ func (l *leadership) recordDelays(sample election.Delays) {
 	l.RecordDelays(v.Now, sample, peerDelays, len(voters))
 }
 
-func (l *leadership) recordLateness() {
+func (l *leadership) recordLateness(farthestRoundTrip time.Duration) {
 	v := l.view
 	samples := map[uint64]time.Duration{}
 	for p := range v.Peers.All() {
@@ -70,7 +70,7 @@ func (l *leadership) recordLateness() {
 			samples[p.Status.GetRaftId()] = max(0, p.GetSilence()-StatusInterval-tickInterval)
 		}
 	}
-	l.RecordLateness(samples)
+	l.RecordLateness(samples, farthestRoundTrip)
 	isSelfReported := l.hasLossyLinks(v.RaftID)
 	for raftID := range samples {
 		if isSelfReported || l.hasLossyLinks(raftID) {

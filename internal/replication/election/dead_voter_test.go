@@ -32,7 +32,7 @@ func TestDeadVoterIsNoLossFreeLink(t *testing.T) {
 				}
 				samples[uint64(index)] = sample
 			}
-			voter.RecordLateness(samples)
+			voter.RecordLateness(samples, 0)
 		}
 		require.Equal(t, test.expected, voter.IsEveryMajorityLossy(), name)
 	}

@@ -21,8 +21,10 @@ import (
 // See journal/bugs/equal-loss-replaces-a-healthy-leader.md.
 
 const (
-	// minLossyLateness is above the mean that a few percent of loss cause between regions.
-	minLossyLateness = 15 * time.Millisecond
+	// A reported link's mean lateness is at least the group's round trip, within these bounds. At a few percent of loss only
+	// the leader's busy links have many gaps, and between regions an election costs more than those. The upper bound
+	// is above the mean at 3% of loss, and far below that at 20%. See journal/bugs/low-loss-between-regions.md.
+	minLatenessThreshold, maxLatenessThreshold = 15 * time.Millisecond, 80 * time.Millisecond
 	// latenessDecayDivisor gives the means a time constant of 40 ticks, two seconds.
 	latenessDecayDivisor = 40
 	// maxLatenessSample bounds the time for which a mean recalls an absence.
@@ -73,7 +75,8 @@ type links struct {
 }
 
 // RecordLateness runs on every tick. samples holds, by Raft ID, for how long each other voter's status has been overdue.
-func (l *links) RecordLateness(samples map[uint64]time.Duration) {
+// roundTrip is the round trip to the farthest voter.
+func (l *links) RecordLateness(samples map[uint64]time.Duration, roundTrip time.Duration) {
 	previous, gapCounts, upGapCounts := l.lateness, []float64{0}, []float64{0}
 	l.lateness, l.lossyIDs = make(map[uint64]linkLateness, len(samples)), nil
 	for raftID, sample := range samples {
@@ -96,9 +99,10 @@ func (l *links) RecordLateness(samples map[uint64]time.Duration) {
 	slices.Sort(gapCounts)
 	l.majorityGapCount = gapCounts[majoritySize-1]
 	minGapCount := minReportedGapCount/float64(majoritySize) + gapFactor*l.majorityGapCount
+	latenessThreshold := min(max(roundTrip, minLatenessThreshold), maxLatenessThreshold)
 	for raftID, link := range l.lateness {
 		link.isReported = link.isReported && link.resetTicks > 0 ||
-			link.getGapCount() >= minGapCount && link.incoming.Mean+link.outgoing.Mean >= minLossyLateness
+			link.getGapCount() >= minGapCount && link.incoming.Mean+link.outgoing.Mean >= latenessThreshold
 		if l.lateness[raftID] = link; link.isReported {
 			l.lossyIDs = append(l.lossyIDs, raftID)
 		}

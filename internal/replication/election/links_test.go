@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
 const latenessTickInterval = 50 * time.Millisecond
@@ -55,7 +57,7 @@ func (s *linkSimulation) countReportedTicks(duration time.Duration, leaderLossRa
 				connections[0].lossRate = leaderLossRate
 				samples[uint64(peerIndex)] = connections[peerIndex].sampleLateness(s.random)
 			}
-			s.followers[index].RecordLateness(samples)
+			s.followers[index].RecordLateness(samples, 0)
 			if slices.Contains(s.followers[index].ListLossyPeers(), 0) {
 				reporterCount++
 			}
@@ -95,7 +97,7 @@ func isLeaderEverReported(voterCount int, seed uint64, duration time.Duration, l
 					voters[index].RecordOutgoingLateness(uint64(peerIndex), voters[peerIndex].GetIncomingLateness(uint64(index)))
 				}
 			}
-			voters[index].RecordLateness(samples)
+			voters[index].RecordLateness(samples, 0)
 			if slices.Contains(voters[index].ListLossyPeers(), 0) {
 				reporterCount++
 			}
@@ -127,4 +129,85 @@ func TestStartOfEqualLossRarelyMakesAMajorityReportTheLeader(t *testing.T) {
 		t.Logf("%d voters: %d of 500", voterCount, reportCount)
 		require.LessOrEqual(t, reportCount, 5, "%d voters", voterCount)
 	}
+}
+
+// busyConnection models a connection on which a status also waits for the retransmissions of earlier segments.
+type busyConnection struct {
+	blockedUntil, lastStatusAt time.Duration
+	statusArrivals             []time.Duration
+}
+
+func (c *busyConnection) sendSegment(random *rand.Rand, now time.Duration, lossRate float64) {
+	for timeout := 200 * time.Millisecond; timeout < 2*time.Second && random.Float64() < lossRate; timeout *= 2 {
+		now += timeout
+	}
+	c.blockedUntil = max(c.blockedUntil, now)
+}
+
+// measureTimeToReport returns when a majority first reports the leader, or duration. The leader has Raft ID 0,
+// and its links carry 60 segments a second beside the statuses.
+func measureTimeToReport(seed uint64, duration, roundTrip time.Duration, leaderLossRate, followerLossRate float64) time.Duration {
+	const voterCount, leaderSegmentsPerTick, ticksPerStatus = 5, 3, 5
+	random, voters := rand.New(rand.NewPCG(seed, 2)), make([]links, voterCount)
+	var connections [voterCount][voterCount]busyConnection
+	for tick := range int(duration / TickInterval) {
+		now, reporterCount := time.Duration(tick)*TickInterval, 0
+		for index := range voters {
+			samples := map[uint64]time.Duration{}
+			for peerIndex := range voters {
+				if peerIndex == index {
+					continue
+				}
+				c, lossRate := &connections[index][peerIndex], followerLossRate
+				if index == 0 || peerIndex == 0 {
+					lossRate = leaderLossRate
+					for range leaderSegmentsPerTick {
+						c.sendSegment(random, now, lossRate)
+					}
+				}
+				if (tick+peerIndex)%ticksPerStatus == 0 {
+					c.sendSegment(random, now, lossRate)
+					c.statusArrivals = append(c.statusArrivals, c.blockedUntil)
+				}
+				for len(c.statusArrivals) > 0 && c.statusArrivals[0] <= now {
+					c.statusArrivals, c.lastStatusAt = c.statusArrivals[1:], now
+					voters[index].RecordOutgoingLateness(uint64(peerIndex), voters[peerIndex].GetIncomingLateness(uint64(index)))
+				}
+				// On average a status arrives half a tick before the sample that sees it.
+				samples[uint64(peerIndex)] = max(0, now-c.lastStatusAt-ticksPerStatus*TickInterval-TickInterval/2)
+			}
+			if voters[index].RecordLateness(samples, roundTrip); slices.Contains(voters[index].ListLossyPeers(), 0) {
+				reporterCount++
+			}
+		}
+		if reporterCount > voterCount/2 {
+			return now
+		}
+	}
+	return duration
+}
+
+func TestLowEqualLossBetweenRegionsDoesNotMakeAMajorityReportABusyLeader(t *testing.T) {
+	for seed := range uint64(5) {
+		require.Equal(t, time.Minute, measureTimeToReport(seed, time.Minute, 80*time.Millisecond, 0.03, 0.03), "seed %d", seed)
+	}
+}
+
+func TestMajorityReportsALeaderWithLossyLinksAtAnyDistance(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond, 400 * time.Millisecond} {
+		for seed := range uint64(5) {
+			require.Less(t, measureTimeToReport(seed, time.Minute, roundTrip, 0.22, 0), 5*time.Second, "round trip %s, seed %d", roundTrip, seed)
+		}
+	}
+}
+
+// Commits stall until the leader is replaced, and a round must open within 3 s.
+func TestMajorityReportsALeaderWithLossyLinksBeforeARoundIsLate(t *testing.T) {
+	var longest time.Duration
+	for seed := range uint64(50) {
+		longest = max(longest, measureTimeToReport(seed, time.Minute, 0, 0.22, 0))
+	}
+	knownbug.ExpectFailure(t, "the followers can need over 3 s of statuses to report a leader that loses 22% of its packets", func(t require.TestingT) {
+		require.Less(t, longest, 3*time.Second)
+	})
 }
