@@ -319,6 +319,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A gateway was ready while far behind or without the registry](bugs/gateways-ready-while-behind.md)
 - [The Go SDK repeated an unanswered bid after its key](bugs/go-bid-repeated-after-its-key.md)
 - [Peers ignored a rebooted node for up to 10 s](bugs/handshake-with-a-rebooted-peer.md)
+- [Handshakes that were dropped in both directions took 10 s](bugs/handshakes-dropped-in-both-directions.md)
 - [The overload detector took GOMAXPROCS for the CPU quota](bugs/headroom-ignores-the-cpu-quota.md)
 - [Streams and proofs hid anchors and marks](bugs/hidden-anchors-and-marks.md)
 - [In Node 26, the TypeScript SDK kept dropped connections, and froze its process](bugs/http2-in-node.md)

@@ -52,6 +52,7 @@ func (m *Mesh) dial(ctx context.Context, target *peer, address string, lane Lane
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	m.goroutines.Go(func() { m.cancelOvertakenHandshake(ctx, cancel, target, address) })
 	stream, err := m.runHandshake(ctx, socket, tls.Client, config)
 	if err != nil {
 		socket.Close()
