@@ -17,6 +17,8 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -303,6 +305,52 @@ func TestGatewayAndKeyperDiscardExtensionsThatARestoreHasLost(t *testing.T) {
 	c.startAndWaitForRollback(holder)
 	require.Equal(t, c.waitForServedAssignment(gateway, lost.FirstRound), c.waitForServedAssignment(holder, lost.FirstRound))
 	c.checkTriggersAndProbes(gateway)
+}
+
+// Partitions keep the window open in which the registry has signed a replacement that no keyper has seen.
+func TestKeypersDiscardALostExtensionThatTheyFetchWhileTheRegistrySignsAnother(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, 10)
+	gateway := c.gateways[0]
+	isRegistry := func(address string) bool {
+		return slices.ContainsFunc(c.registries, func(n *testNode) bool { return n.PeerAddress == address })
+	}
+	startWithoutLeader := func() {
+		c.Links.Block(func(from, to string) bool { return isRegistry(from) && isRegistry(to) })
+		startNodes(slices.Concat(c.keypers, c.registries)...)
+		for _, n := range c.registries {
+			c.WaitUntil(n.Name+" has read the keypers", func() bool { return !n.hasProblem(registrysync.ErrNotCurrent.Error()) })
+		}
+	}
+	c.startExtending()
+	stopNodes(c.keypers...)
+	c.waitForExtensions(gateway)
+	stopNodes(gateway)
+	restoreBackup := c.backUpNodes(c.registries...)
+	startWithoutLeader()
+	stopNodes(c.keypers...)
+	c.restoreLinks()
+	startNodes(gateway)
+	c.waitForExtensions(gateway)
+	lost := c.waitForExtensions(gateway)
+	stopNodes(c.nodes...)
+	restoreBackup()
+	startWithoutLeader()
+
+	c.Links.Block(func(from, to string) bool { return isRegistry(from) != isRegistry(to) })
+	startNodes(gateway)
+	for _, n := range c.keypers {
+		c.WaitUntil(n.Name+" has the lost extension", func() bool { return n.getStoredEntryCount() > lost.Index })
+	}
+	c.WaitUntil("the registry signs as many others", func() bool { return c.registries[0].getStoredEntryCount() > lost.Index })
+	keyper, setupCount := c.keypers[0], c.keypers[0].setupCount.Load()
+	c.restoreLinks()
+	c.WaitUntil("the conflict is resolved or reported", func() bool {
+		return keyper.setupCount.Load() > setupCount || keyper.hasProblem("contradicts that of")
+	})
+	knownbug.ExpectFailure(t, "the keypers and the registry keep contradicting assignments, of which neither was confirmed", func(t require.TestingT) {
+		require.Greater(t, keyper.setupCount.Load(), setupCount)
+	})
 }
 
 // A lost extension has the epoch of its replacement, so the replacement's releases verify under it.
