@@ -23,10 +23,12 @@ DEADLINE_JOB_COUNT ?= $(shell echo $$(( ($$(nproc 2>/dev/null || echo 1) + 3) / 
 # Many of the other packages start several devnets at once, whose gateways shed bids when they get too little CPU.
 PACKAGE_JOB_COUNT ?= $(shell echo $$(( $(DEADLINE_JOB_COUNT) / 2 + 2 )))
 PARALLEL_TEST_COUNT ?= $(shell echo $$(( $(DEADLINE_JOB_COUNT) + 1 )))
+# On two cores a package can exceed the default of 10 minutes.
+PACKAGE_TIMEOUT ?= 30m
 
 test-go:
-	go test -p $(DEADLINE_JOB_COUNT) $(DEADLINE_PACKAGES)
-	go test -p $(PACKAGE_JOB_COUNT) -parallel $(PARALLEL_TEST_COUNT) $$(go list -e ./... | grep -vxF "$$(go list $(DEADLINE_PACKAGES))")
+	go test -timeout $(PACKAGE_TIMEOUT) -p $(DEADLINE_JOB_COUNT) $(DEADLINE_PACKAGES)
+	go test -timeout $(PACKAGE_TIMEOUT) -p $(PACKAGE_JOB_COUNT) -parallel $(PARALLEL_TEST_COUNT) $$(go list -e ./... | grep -vxF "$$(go list $(DEADLINE_PACKAGES))")
 	go -C benchmarks/peers test ./...
 
 .PHONY: lint
