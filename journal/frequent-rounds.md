@@ -109,7 +109,7 @@ Three gateways with one core each took 15,000 bids/s, about their capacity, and 
 The last row's gateways took 35, 59 and 60 thousand in 4 s before the overload, so the goal of 90% is missed. A gateway keeps 15% of its time idle, and a tenth of the bids are still too late.
 
 The checks of late bids were my first guess, and only a part of the cause. The clients had 2,600 requests in flight, ten times their limit of batches.
-By the code, each bid that is unanswered at its trigger makes one `GetInclusion` call, which costs far more than a refusal and so makes more bids late. No profile of a collapsed gateway confirms that.
+By the code, each bid that is unanswered at its trigger makes one `GetInclusion` call, which costs far more than a refusal and so makes more bids late. [A later profile](bugs/lookup-flood-delays-openings.md) confirmed that.
 A released client still makes these calls, and a gateway does not limit their rate.
 
 ## Each command
