@@ -112,6 +112,19 @@ The checks of late bids were my first guess, and only a part of the cause. The c
 By the code, each bid that is unanswered at its trigger makes one `GetInclusion` call, which costs far more than a refusal and so makes more bids late. [A later profile](bugs/lookup-flood-delays-openings.md) confirmed that.
 A released client still makes these calls, and a gateway does not limit their rate.
 
+### A later measurement
+
+The same layout and rates, with 2,000 traders, on 32 otherwise idle virtual cores. Thousands of bids in 3 s, one run per row, and none broke a promise:
+
+| Idle time that a gateway keeps | Acknowledged of 45 offered | Of 225 offered | Too late, of those 225 | Slowest opening, ms |
+|---|---|---|---|---|
+| 15% | 36 | 35 | 16 | 152 |
+| 15% | 35 | 34 | 18 | 153 |
+| 5%; not kept | 42 | 33 | 20 | 170 |
+
+The overload thus holds 97% of what the same run took before it. But 15,000 bids/s were already above these gateways' capacity, and against the best figure, 42, it holds 81 to 83%.
+In the overload, checks took 38% of a gateway's CPU time and all handlers 19%, of which the review of shed bids is 4. That bounds what a cheaper refusal can gain.
+
 ## Each command
 
 Both versions' commands read released rounds from the same new devnet, with four keypers on the shared cores. One run each, in seconds, as c8ecc101 → now:

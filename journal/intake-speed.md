@@ -58,6 +58,35 @@ loads took 715 and 269 µs. These machines are 2 to 3 ms apart, and an acknowled
 
 Not tried: Ed25519 in vector lanes, an HTTP server without a goroutine per frame, and 100,000 bids/s with openers.
 
+## One bid per request
+
+5,000 bids/s on 10,000 connections without TLS, with 64 keypers on 32 virtual cores, of which about 21 were busy. The five gateways used about 1,600 µs per bid,
+with their pairings and the fixed cost of a round. The same load from one SDK client took 1,170. So the goals of 250 and 90 µs are far away on such a machine.
+
+| Share of the gateways' CPU | One bid per request | One SDK client |
+|---|---|---|
+| HTTP handlers, with the receipts' signatures | 17% | 6% |
+| HTTP/2's own goroutines | 11% | Below 2% each |
+| Go's scheduler | 12% | 11% |
+| Writes and reads of the mesh | 15% | 18% |
+| Pairings | 11% | 17% |
+| Checks of signatures and points | 7% | 11% |
+| Allocation, within the rows above | 5% | 5% |
+
+The arithmetic is a small part: most of the time goes to system calls and wake-ups, per request and per batch. One build switched between the options every 2 s, three times each:
+
+| | CPU of a gateway, ms per second | Of a registry node | Kept |
+|---|---|---|---|
+| Unchanged | 1,479, 1,537, 1,621 | 397, 285, 336 | |
+| `/proc/stat` is read every 500 ms instead of 50 while the cores have idle time | 1,726, 1,529, 1,522 | 351, 325, 319 | No |
+| Handlers and batches grow their stacks once, at their start | 1,425, 1,366, 1,477 | 329, 287, 336 | No |
+| 8 ms between batches instead of 4 | 1,529, 1,304, 1,503 | 283, 247, 267 | No |
+
+The second row gained nothing. The third looks like a gain, but all stack growth is 2% of the profile, and with other options it gave 1,318, 1,493 and 1,612.
+The fourth saves the registry a fifth, and by arithmetic adds 2 ms to each receipt, whose goal is missed already.
+
+Each request also listed all responsive keypers, to refuse bids below their minimum. That was 2% of the profile; the count now stops at the 22nd. Its gain was not timed.
+
 ## Reusing an encapsulation
 
 `Seal` reuses a trader's encapsulation within a round. The trader and round are public in each bid, each has its own nonce,

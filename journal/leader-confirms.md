@@ -84,7 +84,33 @@ That setting (ddc9bf63) also alternated with a8101f2, which confirmed nothing. T
 | ddc9bf63 with a period of 100 ms, 24 keypers and 5,000 bids/s | 28.1, 20.1, 16.3 | 188, 46, 36 | 18, 19, 17 | 39, 43, 35 |
 
 So a registry node's CPU is not back at that of a8101f2. By arithmetic, 125 confirmations a second explain about 48 ms of the 227 that remain.
-Untried: calling only the fastest keypers and registry nodes first, and sending no cancellation to the 21 keypers that answer last.
+
+### Cheaper confirmations
+
+One build switched between the options every 2 s, in one network with 64 keypers, 5,000 bids/s from one SDK client and a period of 1 s, on 32 virtual cores.
+Each cell has three intervals, 16 s apart. CPU is in ms per node and round. The keypers' CPU rose during the run, so compare the same positions in a column.
+A third of it was the key shares that a new process computes ahead for an epoch of an hour, so these figures exceed those above.
+
+| | Keyper CPU | Registry CPU | Mean receipt, at the gateway | Kept |
+|---|---|---|---|---|
+| Unchanged | 89, 111, 110 | 276, 276, 259 | 19.6, 18.7, 19.1 | |
+| A cancellation waits for the connection's next frame | 86, 112, 111 | 272, 267, 258 | 18.9, 20.7, 19.9 | No |
+| **And only the fastest 47 keypers are called** | 76, 102, 104 | 273, 273, 281 | 18.4, 19.3, 21.0 | Yes |
+| **And a keyper's handler writes the entry itself** | 72, 97, 99 | 267, 263, 262 | 21.7, 17.6, 23.1 | Yes |
+| The fourth row, and probes go to three registry nodes | 75, 99, 96 | 243, 248, 266 | 21.1, 18.6, 21.8 | No |
+| The fourth row, and appends every 6 ms instead of 8 | 87, 94, 105 | 295, 301, 283 | 23.6, 19.9, 19.4 | No |
+
+The shortlist saves a keyper 7 to 10 ms, and the direct write 4 to 5. With one bid per request, the third row took 67, 91 and 92 against 97, 90 and 104.
+No option moved the receipts beyond their spread, so the goal of 15 ms is still missed, and the saving was not spent on more frequent appends.
+
+- **The rule is unchanged.** A write to the shortlist succeeds only with 43 holders. After 30 ms it is repeated with all keypers, and only that attempt can time a keyper out or settle for 22.
+  A write has always returned at its 43rd answer, so no argument counted on the others. They now lag by up to 250 ms under load.
+- **Four spare keypers,** because a write to exactly 43 would wait for the slowest. Between regions a lost packet stalls a connection for a round trip, so distant keypers get no shortlist.
+- **The cost:** if five or more of the 47 pause, the confirmations in flight take 30 ms longer, once.
+- **Probes to a majority** used a fixed three, to measure the most that they could gain: up to 9% of a registry node at peak, and 13 to 27% with one bid per request.
+  A real version needs a ranking and a hedge on the path of every bid. It was not built.
+
+A registry node's profile is flat: 19% in the scheduler, 17% in writes to sockets, 16% in writing and syncing its slot, and 8% in answering probes. Its goal needs fewer probes and confirmations.
 
 ### Faults
 

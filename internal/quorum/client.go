@@ -129,7 +129,14 @@ func (c *Client) CheckMinimum() error {
 
 // CheckCommittee is CheckMinimum for any committee, whether or not the minimum is lifted.
 func (c *Client) CheckCommittee(committee *network.Roster) error {
-	return checkCount(committee, len(listKeypers(committee, c.isResponsive)), getMinimum(committee), nil)
+	// Each request with bids calls this, so it stops at the minimum.
+	count, minimum := 0, getMinimum(committee)
+	for index := 0; index < len(committee.Keypers) && count < minimum; index++ {
+		if c.isResponsive(committee.Keypers[index].Identity) {
+			count++
+		}
+	}
+	return checkCount(committee, count, minimum, nil)
 }
 
 // checkCount adds cause, which is one keyper's failure or nil, to its error.

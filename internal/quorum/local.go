@@ -27,7 +27,7 @@ func (s *Store) SetLocalValue(owner network.Identity, name string, value []byte)
 	}
 	err := checkEntry(next)
 	if err == nil {
-		s.storage.addEntry(next, false)
+		s.storage.addEntry(next)
 	}
 	return err
 }

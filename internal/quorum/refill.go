@@ -28,7 +28,7 @@ func (s *Store) copyEntries(ctx context.Context, serving *network.Roster, predec
 		}
 		entries, err := s.client.fetchEntries(ctx, serving, predecessors, &peerpb.QuorumRequest{Query: query})
 		for _, e := range entries {
-			s.storage.addEntry(e, false)
+			s.storage.addEntry(e)
 		}
 		if err != nil {
 			return err

@@ -57,6 +57,7 @@ type Register[T proto.Message] struct {
 	session uint64
 	// spacing is a time.Duration.
 	spacing atomic.Int64
+	fastest fastestKeypers
 
 	mutex sync.Mutex
 	value T
@@ -205,13 +206,28 @@ func (r *Register[T]) writeValue(ctx context.Context, value T, durability Durabi
 	if hasQuery {
 		request.Query = r.newQuery()
 	}
-	send := transport.NewCall[peerpb.QuorumResponse](r.client.mesh, transport.KindRegister, request)
-	received := make(chan *peerpb.QuorumResponse, len(committee.Keypers))
 	confirm := r.client.Confirm
 	if r.config.NeedsThreshold {
 		confirm = r.client.confirmWithThreshold
 	}
-	err = confirm(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
+	if durability == Written && !hasQuery {
+		if r.sendWrite(ctx, committee, request, required, r.fastest.confirmThreshold) == nil {
+			return nil
+		}
+		confirm = r.fastest.rankHolders(confirm)
+	}
+	return r.sendWrite(ctx, committee, request, required, confirm)
+}
+
+// sendWrite makes the calls of request that confirm chooses.
+func (r *Register[T]) sendWrite(ctx context.Context, committee *network.Roster, request *peerpb.QuorumRequest, required []*entry, confirm confirmFunc) error {
+	signed, hasQuery, durability := request.GetEntry(), request.GetQuery() != nil, Written
+	if request.GetAwaitsSync() {
+		durability = Synced
+	}
+	send := transport.NewCall[peerpb.QuorumResponse](r.client.mesh, transport.KindRegister, request)
+	received := make(chan *peerpb.QuorumResponse, len(committee.Keypers))
+	err := confirm(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
 		answer, err := send(ctx, keyper)
 		if errors.Is(err, transport.ErrUnsupportedKind) && r.config.CallOlderKeyper != nil {
 			return r.config.CallOlderKeyper(ctx, keyper, r.Get())

@@ -82,7 +82,7 @@ func TestEntryOfARemovedMemberNeedsTheMinimumUntilItIsSignedAgain(t *testing.T) 
 		n.writeBits(removed, 1, Written)
 		n.members.Delete(network.GetIdentity(removed.client.key))
 		require.ErrorContains(n.t, removed.WriteBlind(n.t.Context(), &bitSet{Value: 2}, Written), "no member")
-		n.keypers[0].store.storage.addEntry(removed.signed, false)
+		n.keypers[0].store.storage.addEntry(removed.signed)
 		n.requireBits(1)
 
 		_, err := n.newMember().Read(n.t.Context(), nil)

@@ -35,6 +35,10 @@ type storage struct {
 	writeDue, syncDue chan struct{}
 	progressed        wakeup.Broadcast
 
+	// writeSemaphore is full during a write, and guards writeError, which ends all further writes.
+	writeSemaphore chan struct{}
+	writeError     error
+
 	// mutex is never held during I/O.
 	mutex sync.Mutex
 	table table
@@ -71,7 +75,10 @@ func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
 }
 
 func openStorage(directory *datadir.Directory) (s *storage, damage []datadir.Damage, err error) {
-	s = &storage{writeDue: make(chan struct{}, 1), syncDue: make(chan struct{}, 1), table: table{registers: map[Group]map[string][]heldEntry{}}}
+	s = &storage{
+		writeDue: make(chan struct{}, 1), syncDue: make(chan struct{}, 1), writeSemaphore: make(chan struct{}, 1),
+		table: table{registers: map[Group]map[string][]heldEntry{}},
+	}
 	if s.log, damage, err = appendlog.Open(directory, Subdirectory, s.loadEntry); err != nil {
 		return nil, nil, err
 	}
@@ -90,17 +97,35 @@ func openStorage(directory *datadir.Directory) (s *storage, damage []datadir.Dam
 func (s *storage) loadEntry(payload []byte) error {
 	parsed, err := parseEntry(payload)
 	if err == nil {
-		s.addEntry(parsed, false)
+		s.addEntry(parsed)
 	}
 	return err
 }
 
-// addEntry is table.addEntry.
-func (s *storage) addEntry(added *entry, isBounded bool) (changeNumber uint64) {
+// addEntry is table.addEntry without bounds, and leaves the write to run.
+func (s *storage) addEntry(added *entry) {
 	defer wakeup.Signal(s.writeDue)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.table.addEntry(added, isBounded)
+	s.table.addEntry(added, false)
+}
+
+// writeEntry is table.addEntry with bounds. It saves two goroutine switches by writing the entry itself, unless another
+// write is in progress, so a stalled disk blocks only one caller. Only waitDurable shows that the write has succeeded.
+func (s *storage) writeEntry(added *entry) (changeNumber uint64) {
+	s.mutex.Lock()
+	changeNumber = s.table.addEntry(added, true)
+	s.mutex.Unlock()
+	select {
+	case s.writeSemaphore <- struct{}{}:
+		err := s.writeChanges()
+		if <-s.writeSemaphore; err == nil {
+			return changeNumber
+		}
+	default:
+	}
+	wakeup.Signal(s.writeDue)
+	return changeNumber
 }
 
 func (s *storage) findEntries(query *peerpb.QuorumQuery) []*entry {
@@ -198,32 +223,37 @@ func (s *storage) run(ctx context.Context) error {
 			case <-s.writeDue:
 			case <-ctx.Done():
 			}
+			s.writeSemaphore <- struct{}{}
 			err = s.writeChanges()
+			<-s.writeSemaphore
 		}
 		return err
 	})
-	if err := errors.Join(tasks.Wait(), s.log.Close()); err != nil {
+	err := tasks.Wait()
+	s.writeSemaphore <- struct{}{} // It stays full, so that no later writeEntry opens the file again.
+	if err := errors.Join(cmp.Or(err, s.writeError), s.log.Close()); err != nil {
 		return err
 	}
 	return s.log.Sync()
 }
 
+// writeChanges requires writeSemaphore.
 func (s *storage) writeChanges() error {
 	s.mutex.Lock()
 	changes, changeCount := s.table.listChanges(s.writtenCount), s.table.changeCount
 	s.mutex.Unlock()
-	if len(changes) == 0 {
-		return nil
+	if len(changes) == 0 || s.writeError != nil {
+		return s.writeError
 	}
-	err := s.log.Append(encodeEntries(changes), func() [][]byte {
+	s.writeError = s.log.Append(encodeEntries(changes), func() [][]byte {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return encodeEntries(s.table.listChanges(0))
 	})
-	if err == nil {
+	if s.writeError == nil {
 		s.raiseCounts(changeCount, &s.writtenCount)
 	}
-	return err
+	return s.writeError
 }
 
 func (s *storage) runSyncs(ctx context.Context) error {

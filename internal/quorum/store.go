@@ -106,7 +106,7 @@ func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload 
 	}
 	if e := request.GetEntry(); e != nil {
 		response.SpacingMicroseconds = uint64(s.ChargeCall(caller).Microseconds())
-		if changeNumber = s.storage.addEntry(e, true); changeNumber == 0 {
+		if changeNumber = s.storage.writeEntry(e); changeNumber == 0 {
 			response.IsFull, query = true, &peerpb.QuorumQuery{Group: e.GetGroup(), Name: e.GetName(), KnownVersions: listVersions(e)}
 		}
 		for _, required := range request.GetRequiredVersions() {

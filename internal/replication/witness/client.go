@@ -99,7 +99,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		Name: "tuvalo_gateway_witnessed_round", Help: "The last closed round that a registry majority has confirmed to this gateway.",
 	})
 	c.keyperCallCount = promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
-		Name: "tuvalo_gateway_keyper_confirmations_total", Help: "Calls with which this gateway has sent its log position to all keypers.",
+		Name: "tuvalo_gateway_keyper_confirmations_total", Help: "Calls with which this gateway has sent its log position to the keypers.",
 	})
 	fenceReached := group.RequireWitness()
 	handleConnectionChange := func(peer network.Identity) {

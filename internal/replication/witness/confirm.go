@@ -20,7 +20,7 @@ import (
 const (
 	// maxConfirmationCount bounds the confirmations in flight, and leaves half of a connection's calls to the reports.
 	maxConfirmationCount = 16
-	// confirmationSpacing separates a gateway's confirmations. Each costs every keyper a call and every registry node an fsync.
+	// confirmationSpacing separates a gateway's confirmations. Each costs most keypers a call and every registry node an fsync.
 	// It is below core.AppendInterval by the jitter of commits, so a busy leader confirms each append at once.
 	confirmationSpacing = 6 * time.Millisecond
 )
