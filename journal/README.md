@@ -255,6 +255,7 @@ Each page describes the commits that it names. [performance.md](../docs/performa
 | [final-figures](final-figures.md) | Every scenario, the runs without a result, and a stall | |
 | [final-runs-with-markets](final-runs-with-markets.md) | Regions with packet loss, capacity and sixteen markets | In part, by [final-figures](final-figures.md) |
 | [final-runs-of-the-bid-path](final-runs-of-the-bid-path.md) | The second version's final runs | In part: the remaining halt, by [repairing-damage](repairing-damage.md) |
+| [long-runs-and-backlogs](long-runs-and-backlogs.md) | 6,000 missed rounds and their exports, an hour's soak, bytes written, history at two sizes, auctions and the archive | |
 
 ## Bugs
 
