@@ -71,7 +71,7 @@ The third row would undo [the protection of receipts on shared cores](frequent-r
 
 ## A gateway that resumes stalled the leader
 
-At 20,000 bids/s, a paused leader cost less than its return. In five of five pauses of 3 s, the two or three rounds after the return had no anchor, and the first took 178 to 412.
+At 20,000 bids/s, a paused leader cost less than its return. After each of six pauses of 3 s, the first round took 178 to 412. In the four whose rounds were kept, two or three had no anchor.
 
 An execution trace of the new leader showed its Raft loop in about 17,000 reads of the log, for 190. The resumed node answers every heartbeat of its absence, 60 a second.
 For each answer Raft builds a probe of 1 MiB, from entries that have left the cache. The copies were already trimmed before they were sent, but only after they had been read.
@@ -81,8 +81,39 @@ For each answer Raft builds a probe of 1 MiB, from entries that have left the ca
 | Cut such a probe to 4 KiB or one entry | It then passes the filter for large repetitions. On slow links the copies filled the link, and `TestLaggingFollowerCatchesUpUnderLoad` failed |
 | **Keep the last full append, and return it for the same request** | No message changes. Test: `TestHeartbeatResponsesOfAResumedFollowerCauseOneRead` |
 
+With the first option, on other Zen 3 machines, the same faults gave a plaintext p99 of 110 and a maximum of 197, where the maximum had been 412. The first rounds after the two returns took 55 and 142.
+
 ## The closing round
 
 502,000 bids took 7,382 on Zen 3 with six openers. The last value arrived at 2,847, and the client's eight cores then checked for another 4.5 s.
 It had begun to fetch and decode the round only 3.2 s ahead, instead of 6.4: a stream widened its window on a timer of 100 ms, and only while the oldest round had no key.
 At a period of 100 ms that timer keeps its phase, so in about a third of the streams it never did. The window is now also refilled after each round.
+
+That gave 5,264 on other Zen 3 machines. The client had decoded 70% of the points by the trigger, at 67 µs each. Its check took about 50 µs a bid, which alone is 3.1 s on eight cores.
+The cost: during the 5 s of decoding, the preceding rounds took about 60 instead of 40, and at most 98.
+The goal of 1 s needs a client with about 32 cores, and these machines have at most 8.
+
+## The venue on Zen 3
+
+Without openers, 2,000 bids took 62 / 82. The key was verified at 12.7, and a value took 330 µs. Six openers gave 41 / 58. They start at 16, because the client verifies the key before it forwards it,
+and end at 29. The last answer is read at about 40: by then the client's threads have run for 190 of their 220.
+
+With one bid per request on 10,000 connections, 87% were acknowledged, and the others were too late. The leader had 29% of the requests, because the busiest traders keep their gateway, and 28,621 of the 51,609 late bids.
+It used 5.5 of its 8 cores. It may have limited its checks for lack of idle time, but that was not traced.
+A second run with six generators instead of four gave 78%, while the hosts withheld over two cores of three gateways and five of a generator.
+
+A run with bursts on hosts that withheld 1 to 2.5 cores of three gateways had 575 of 605 rounds anchored. Its bid sets reached the client at −9 in the median instead of −22, so a margin of 50 leaves little slack.
+
+## A route that gets longer
+
+`peak` on Zen 5, with all six pairs of sites changed from 2 to 80 ms and 0.1% loss at about second 17. Before [the redial](longer-routes.md), 42% of the bids were acknowledged until a restart.
+
+| Seconds | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 | 30 to 35 | 35 to 40 | 40 to 160 |
+|---|---|---|---|---|---|---|---|
+| Acknowledged | 99.97% | 87% | 91% | 93% | 98.8% | 99.3% | 99.4% |
+
+The gateways dialled again until second 32, without an election. Four of 170 rounds had no anchor: two at the change, and two when their bid sets came 115 and 147 late. The slowest of those took 406, of which 270 were spent asking the registry for its decision.
+
+**The client does not recover.** Its estimate of a round trip is the minimum of its lifetime, so it sent the distant gateways large parts on one connection. In a traced round none of their answers arrived in time.
+Its 14 large rounds had a median of 215, and its plain releases took 175 instead of 145. A new network on the same machines had 172 to 241, with a median of 191.
+Replacing the estimate every 20 s was not tried: a saturated uplink or a busy client would then make near gateways look distant.

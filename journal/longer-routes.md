@@ -27,6 +27,6 @@ A queue that passes anyway costs one new connection in 30 s.
 
 A client's connection is not replaced: its uplink can hold a steady queue for seconds, and an interrupted upload starts from its first byte.
 
-## Not measured
+## Whole nodes
 
-The unit test replays the unchanged run's samples. Whole nodes on a changing route need separate machines, and have not been run.
+The unit test replays the unchanged run's samples. On [separate machines](fifth-version-on-separate-machines.md#a-route-that-gets-longer), the nodes recovered within 15 s.
