@@ -22,3 +22,8 @@ So no new way to send a bid after its key arises. The node itself acts on the tr
 **Cost.** A node whose first trigger is late is not ready until a registry majority has answered it, or the next trigger is punctual.
 
 **Test.** `recoverytest.TestStartedGatewayWithAFastClockNeverOverstatesTheAgeOfItsTrigger` gives the gateway a relayed trigger while the registry is down. It failed with the first fix, with an age of a whole period.
+
+**The wait was counted twice.** A model that tested that fix on real processes paused the registry for 9 s of a 20 s period, and restarted gateways with fast clocks meanwhile.
+They then reported an age of 19.0 s at a true 10.4 s, and both the new and the released CLI withheld bids that had 7 s left. The bound held for the time of the query, but was stored as the delay at the trigger's arrival.
+The time between the two is now subtracted. That alone leaves up to the query's timeout of 2 s, if the registry returns during it, so a query of over 250 ms is repeated once.
+The test had allowed an error of half a period. It now also bounds the error after an outage of 3 s, where it saw 3.1 s before this fix.

@@ -62,7 +62,7 @@ func (t *triggers) correctDelay(ctx context.Context) bool {
 	if t.reported.Load().trigger.GetRound() >= round {
 		return true
 	}
-	bound, ok := t.follower.QueryClocks(ctx).GetUpperBound()
+	bound, ok := t.boundTrueTime(ctx, corrected.receivedAt)
 	corrected.delay = min(corrected.delay, max(bound.Sub(t.follower.config.Chain.Genesis.GetTriggerTime(round)), 0))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -70,6 +70,19 @@ func (t *triggers) correctDelay(ctx context.Context) bool {
 		t.reported.Store(&corrected)
 	}
 	return ok
+}
+
+// boundTrueTime returns a time that is not before the true time at instant, an earlier reading of the monotonic clock.
+// A query's bound is too high by up to its duration, so a slow one, which may have waited for an outage to end, is repeated once.
+func (t *triggers) boundTrueTime(ctx context.Context, instant time.Time) (bound time.Time, ok bool) {
+	for range 2 {
+		startedAt := time.Now()
+		bound, ok = t.follower.QueryClocks(ctx).GetUpperBound()
+		if bound = bound.Add(instant.Sub(startedAt)); !ok || time.Since(startedAt) <= relayAfter {
+			break
+		}
+	}
+	return bound, ok
 }
 
 // triggers receives ticks and relays triggers. It never touches the disk.

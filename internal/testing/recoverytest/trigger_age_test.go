@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -38,6 +39,15 @@ func TestStartedGatewayWithAFastClockNeverOverstatesTheAgeOfItsTrigger(t *testin
 		return devnettest.RequireRuntimeMetric(t, gateway.Server.Runtime, "tuvalo_triggered_round") > 0
 	}))
 	reportsTrigger(gateway)
+	time.Sleep(trigger.ClockQueryTimeout * 3 / 2) // Sets the outage's length, so that it ends during a repeated clock query.
+	restartedAt := time.Now()
 	registry.Start()
 	wait.Until(t, wait.NewCheck("the gateway's report", func() bool { return reportsTrigger(gateway) }))
+
+	// The age may include the duration of a clock query, but not the outage.
+	const maxPromptQueryDuration = 250 * time.Millisecond
+	status := gateway.Server.Runtime.GetStatus()
+	trueAge := time.Since(cluster.Genesis.GetTriggerTime(network.Round(status.GetTriggeredRound())))
+	excess := time.Duration(status.GetTriggerAgeMs())*time.Millisecond - trueAge
+	require.LessOrEqual(t, excess, max(time.Since(restartedAt), maxPromptQueryDuration), "the true age is %s", trueAge)
 }
