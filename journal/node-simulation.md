@@ -58,11 +58,25 @@ And if both groups are restored to before a trader's revocation, the automatic r
 Two failures in a later batch of 70 seeds are not explained. A round opened 8.7 s after its release, in a run that dropped the clients' connections silently.
 And after bit rot at all three gateways, a recovery found no whole copy of two rounds.
 
+### The last sweep
+
+The aim was 10,000 seeds. The host withheld about 40% of the CPU time and other jobs used most of the rest, so about a hundred ran. That cannot show a failure rate below a few percent.
+
+| Commit | Seeds | From 1,000,000 | Core-seconds per seed | Failures |
+|---|---|---|---|---|
+| 32e8e446 | 57 | 16 | About 50 | None. Two further seeds were starved beyond the runner's five minutes, and passed in the last row |
+| 1f22085e | Seed 179, which had failed earlier | 0 | 39 | [Handshakes that were dropped in both directions](bugs/handshakes-dropped-in-both-directions.md) |
+| 4a949bfe with 9c858696 and ec870a7f | 46 | 7 | 38 | Seed 233: the repeated postponement below |
+
+A new profile was as flat as the one under "Speed": no function took over 4.2% by itself, allocation 11%, and the verification of pairings and signatures about 7%.
+The run that opened a round 9.7 s late during the replacement of a registry node did not recur.
+
 ## Flaws of the harness
 
 - Bit rot hit the same record at every gateway. Nothing is promised for that, so only a minority's copies of a segment are damaged now.
 - A recovery is counted when a poll sees a new generation. One that a further loss interrupted had already answered a client.
 - The SDK's send margin withheld bids that a market with a cutoff margin of 0 accepts.
+- A postponement at an auction's latest round could repeat the previous one. The SDK answers that as documented, without a new version, but the harness recorded one, and reported `lost_auction_change`. It now skips such a draw.
 - The checker lacked two documented conditions: an opening time may be late if most signers were absent, and a round may stay undecided if a registry majority lost its records.
   About 7% of the seeds failed for those. Both are computed from the injected faults, and scenarios use neither.
 

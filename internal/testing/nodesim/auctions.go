@@ -159,6 +159,10 @@ func (r *auctionRun) changeAuction(ctx context.Context, current *client.Auction)
 		if current.Status == proof.AuctionHalted && action != "cancel" {
 			action = "resume"
 		}
+		// At the latest round a postponement can repeat the last one. The SDK then returns the auction without a new version.
+		if last := current.Changes[len(current.Changes)-1]; last.Action == action && last.ClosingRound == closing && last.OpeningRound == opening {
+			continue
+		}
 		current = r.sendCommand(ctx, action, current.Version+1, func(ctx context.Context) (*client.Auction, error) {
 			switch action {
 			case "postpone":
