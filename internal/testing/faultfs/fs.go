@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,6 +28,9 @@ type FS struct {
 	syncDelay   atomic.Int64
 	diskFull    atomic.Bool
 	syncFailure atomic.Bool
+	writeLimit  atomic.Pointer[WriteLimit]
+	// limitedByteCount sums the writes to which a writeLimit applied.
+	limitedByteCount atomic.Int64
 
 	// mutex orders the changes of directories and guards the fields below.
 	mutex        sync.Mutex
@@ -62,6 +66,24 @@ func (f *FS) SetDiskFull(isFull bool) { f.diskFull.Store(isFull) }
 
 // SetSyncFailure makes every fsync fail with EIO and leave its data unsynced.
 func (f *FS) SetSyncFailure(isFailing bool) { f.syncFailure.Store(isFailing) }
+
+// WriteLimit blocks each write below Directory that would bring their sum above ByteCount, until the process ends.
+// A test can thus kill a node in the middle of a copy, however late the test is scheduled. The zero value blocks nothing.
+type WriteLimit struct {
+	Directory string
+	ByteCount int64
+}
+
+// SetWriteLimit does not resume a write that is already blocked.
+func (f *FS) SetWriteLimit(limit WriteLimit) { f.writeLimit.Store(&limit) }
+
+func (f *FS) enforceWriteLimit(path string, size int) {
+	limit := f.writeLimit.Load()
+	isLimited := limit != nil && limit.Directory != "" && strings.HasPrefix(path, limit.Directory+string(filepath.Separator))
+	if isLimited && f.limitedByteCount.Add(int64(size)) > limit.ByteCount {
+		select {}
+	}
+}
 
 func (f *FS) checkSpace(operation, path string) error {
 	if f.diskFull.Load() {

@@ -151,6 +151,7 @@ func (f *journaledFile) runWrite(offset int64, size int, write func() (int, erro
 	if err := f.fileSystem.checkSpace("write", f.path); err != nil {
 		return 0, err
 	}
+	f.fileSystem.enforceWriteLimit(f.path, size)
 	f.journal.mutex.Lock()
 	defer f.journal.mutex.Unlock()
 	if err := f.journal.recordWrite(f.File, offset, int64(size)); err != nil {

@@ -35,6 +35,7 @@ type Faults struct {
 	WrapDisk    bool
 	SyncDelay   time.Duration
 	DiskFull    bool
+	WriteLimit  faultfs.WriteLimit
 	ClockOffset time.Duration
 	// Unreachable lists peer addresses to which nothing gets through.
 	Unreachable []string
@@ -126,6 +127,7 @@ func (i *Injector) applyDiskFaults() {
 	if faults := i.current.Load(); i.disk != nil {
 		i.disk.SetSyncDelay(faults.SyncDelay)
 		i.disk.SetDiskFull(faults.DiskFull)
+		i.disk.SetWriteLimit(faults.WriteLimit)
 	}
 }
 

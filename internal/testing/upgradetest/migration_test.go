@@ -17,9 +17,11 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment/segmenttest"
 	nodeconfig "github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -64,8 +66,9 @@ func TestPowerLossDuringTheMigrationFromFormat1(t *testing.T) {
 		},
 	})
 	nodes, gateways, expected := n.GetNodes(), n.GetNodes(network.RoleGateway), payloadsByRound{}
-	for range 8 {
-		n.settleLargeBids(expected, 100)
+	const batchCount, batchBidCount = 8, 100
+	for range batchCount {
+		n.settleLargeBids(expected, batchBidCount)
 	}
 	rounds := slices.Sorted(maps.Keys(expected))
 	hasSegment := func(round network.Round) bool {
@@ -73,23 +76,28 @@ func TestPowerLossDuringTheMigrationFromFormat1(t *testing.T) {
 			return segmenttest.FindRound(vfs.Default, node.Config.DataDirectory, round).Path != ""
 		})
 	}
-	setSyncDelay := func(delay time.Duration) {
-		for _, node := range gateways {
-			require.NoError(t, faultnode.WriteFaults(node.Config, faultnode.Faults{WrapDisk: true, SyncDelay: delay}))
-		}
-	}
 
 	runConcurrently(nodes, (*devnet.Node).Stop)
-	setSyncDelay(200 * time.Millisecond) // The copying then takes seconds, so the first power loss cannot miss it.
+	for _, node := range gateways {
+		// The copying blocks at half of the payload bytes, so the first power loss cannot miss it. SyncDelay leaves writes unsynced.
+		limit := faultfs.WriteLimit{
+			Directory: filepath.Join(node.Config.DataDirectory, segment.DefaultRoot),
+			ByteCount: batchCount / 2 * batchBidCount * bid.MaxPayloadSize,
+		}
+		require.NoError(t, faultnode.WriteFaults(node.Config, faultnode.Faults{WrapDisk: true, SyncDelay: 200 * time.Millisecond, WriteLimit: limit}))
+	}
 	for _, node := range nodes {
 		node.Command[0] = filepath.Join(*currentDirectory, "tuvalo-bench")
 		require.NoError(t, node.Start())
 	}
 	lastRound := rounds[len(rounds)-1]
-	wait.Until(t, wait.NewCheck("a segment of the second round", func() bool { return hasSegment(rounds[1]) }))
+	// Buffered rounds are written in any order, so a given one may be behind the blocked write.
+	wait.Until(t, wait.NewCheck("a segment after the first round's", func() bool { return slices.ContainsFunc(rounds[1:], hasSegment) }))
 	runConcurrently(gateways, (*devnet.Node).Kill)
 	require.False(t, hasSegment(lastRound), "the copying reached round %d before the power loss", lastRound)
-	setSyncDelay(0)
+	for _, node := range gateways {
+		require.NoError(t, faultnode.WriteFaults(node.Config, faultnode.Faults{WrapDisk: true}))
+	}
 	n.applyPowerLoss(nodes...)
 	// By now the migration deletes bids from the state database whose segments may not be synced.
 	wait.Until(t, wait.NewCheck("a segment of the last round", func() bool { return hasSegment(lastRound) }))
