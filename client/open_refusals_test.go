@@ -49,7 +49,18 @@ func TestRefusalsAtDifferentTimesDoNotEndAnOpening(t *testing.T) {
 
 func TestRoundThatWasRefusedAheadOfItsTurnIsRequestedAgain(t *testing.T) {
 	t.Parallel()
+	checkRefusalAheadOfTurn(t, 0)
+}
+
+func TestRefusalThatArrivesInTheRoundsTurnDoesNotEndTheSequence(t *testing.T) {
+	t.Parallel()
+	checkRefusalAheadOfTurn(t, 600*time.Millisecond)
+}
+
+// checkRefusalAheadOfTurn refuses the requests that start while the caller handles round 1, each after responseDelay.
+func checkRefusalAheadOfTurn(t *testing.T, responseDelay time.Duration) {
 	refuse := func(writer http.ResponseWriter, request *http.Request) bool {
+		wakeup.Sleep(request.Context(), responseDelay)
 		answerCode(connect.CodeUnauthenticated)(writer, request)
 		return true
 	}

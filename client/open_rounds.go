@@ -140,6 +140,7 @@ func (e *Exchange) OpenRoundsEarly(ctx context.Context, first network.Round) ite
 // openPendingRound closes pending.done once it has the round or a final error.
 func (e *Exchange) openPendingRound(ctx context.Context, round network.Round, pending *pendingRound) {
 	for {
+		wasOldest := pending.isOldest()
 		err := e.openRound(ctx, e.client.selectRounds(), round, pending.throttle, func(opened *EarlyRound) {
 			pending.opened = opened
 			close(pending.done)
@@ -147,8 +148,8 @@ func (e *Exchange) openPendingRound(ctx context.Context, round network.Round, pe
 		if err == nil {
 			return
 		}
-		// An error ahead of the round's turn may have passed by then, so it does not end the sequence.
-		if pending.isOldest() || !wakeup.Wait(ctx, pending.changed, overdueInterval) {
+		// An attempt that began ahead of the round's turn may have counted refusals whose cause has passed, so it does not end the sequence.
+		if wasOldest || !pending.isOldest() && !wakeup.Wait(ctx, pending.changed, overdueInterval) {
 			pending.err = err
 			close(pending.done)
 			return

@@ -404,6 +404,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A restored registry denied scheduled rounds](bugs/restored-registry-denied-rounds.md)
 - [A restore of the gateways forgot a newer consumer](bugs/restore-forgets-a-consumer.md)
 - [A flood of lookups delays openings](bugs/lookup-flood-delays-openings.md)
+- [Refusals from before a round's turn ended `OpenRounds`](bugs/stale-refusals-end-a-stream.md)
 - [A restored registry revived a replaced root key](bugs/restored-registry-revived-a-root-key.md)
 - [Uploads to silent gateways kept the Go SDK's other dead connections open](bugs/silent-gateways-keep-dead-connections-open.md)
 - [Retention ran while a round could not be opened](bugs/retention-during-outages.md)
