@@ -343,6 +343,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The live page called a lost bid stored](bugs/live-page-lost-bid.md)
 - [Five bugs in the live page's receipt check](bugs/live-page-receipt-checks.md)
 - [A live round was served without its anchor](bugs/live-round-without-its-anchor.md)
+- [A long comparison stalled a node's confirmed mark](bugs/long-comparison-stalls-the-mark.md)
 - [Waiting checks took every connection of a browser](bugs/long-polls-take-every-connection.md)
 - [One marked distant round made every lookup inconclusive](bugs/lookups-below-a-distant-mark.md)
 - [Inclusion lookups kept a large round from opening](bugs/lookups-evict-a-large-round.md)

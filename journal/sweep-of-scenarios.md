@@ -4,7 +4,7 @@ Most scenarios had not run since c8ecc101. A model ran what fitted into 45 minut
 The machine was shared. Its host took 30% to 55% of the CPU during the first 20 minutes and next to none later, and its disk was throttled.
 So all scenarios but `peak-faults` kept their data on a tmpfs, and no time here is a measurement.
 
-No run lost a bid or gave a wrong answer. Every violation that a report printed was one of a deadline. The sweep found one stall, which is fixed:
+No run lost a bid or gave a wrong answer. Every violation that a report printed was one of a deadline. The sweep found two stalls, which are fixed: one of [the confirmed mark](#a-stall-of-the-confirmed-mark), and
 [a registry node did not start on a disk that had filled while it ran](bugs/registry-start-on-a-full-disk.md#with-a-full-log-of-countersignatures).
 
 ## Scenarios
@@ -23,6 +23,7 @@ The 64-keyper files need about 32 cores. These runs had 12, and `peak-faults` 14
 | `mass-restart` | **2,308 violations** of the same kinds, with a lag of up to 86 s. In a first attempt, during the steal, the devnet never became ready |
 
 The last two have 64 keypers at a period of 100 ms, which saturated the cores. They need a run on a whole machine.
+Neither was compared with c8ecc101 at full size, so starvation is the likely cause, but a regression is not excluded.
 
 Copies with 7 keypers, a threshold of 5 and a twentieth of the bids ran two at a time on 8 cores. The `venue` copies had a tenth of their `devnet_scale`.
 They exercise the faults, and say nothing about the scenarios' own load.
@@ -37,14 +38,13 @@ They exercise the faults, and say nothing about the scenarios' own load.
 Not run in any form: `burst-before-cutoff`, `mass-restart-10m`, `quorum-outage-10m`, `peak`, `peak-connections`, `peak-reuse`, the three `release-only` files, `slow-links-saturated`,
 `venue-backlog`, `venue-close`, `venue-overload`, `venue-steady`, `venue-traders` and the seven `scale` files.
 
-### An undiagnosed stall of the confirmed mark
+### A stall of the confirmed mark
 
 In the saturated `quorum-outage-extensions`, 21 keypers returned after 75 s. Over two minutes later, 13 of them released the current rounds, but still reported
 "the rounds after 220 are not confirmed", or a round close to it, at round 2,400. No gateway reported it, although gateways run the same code. None had been restarted.
 
-The suspect is `registrysync.adoptMark`. It compares all unconfirmed assignments with the registry's, 16 in a call, within one timeout of 2 s. It keeps no progress
-after that timeout, or if an unconfirmed entry arrives meanwhile. That is only a reading of the code. With 7 keypers, no load and an outage of 60 s at epochs of 1 s,
-three keypers and a gateway had no such warning 5 s after their return. There is no test and no fix.
+With 7 keypers, no load and an outage of 60 s at epochs of 1 s, three keypers and a gateway had no such warning 5 s after their return.
+Directed tests then showed that [a long comparison stalled the mark](bugs/long-comparison-stalls-the-mark.md), which is fixed.
 
 ## Scripts of earlier bugs
 

@@ -79,7 +79,7 @@ func (f *Follower) storeCopy(ctx context.Context, from network.Identity, request
 	}
 	if err == nil && from != f.config.Self {
 		var conflict *network.Assignment
-		if conflict, err = f.findCoveredConflict(ctx, []network.Identity{from}, head.GetEntryCount(), false); conflict != nil {
+		if conflict, _, err = f.findCoveredConflict(ctx, []network.Identity{from}, head.GetEntryCount(), false); conflict != nil {
 			err = fmt.Errorf("assignment %d: %w", conflict.Index, errConflict)
 		}
 	}

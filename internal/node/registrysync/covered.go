@@ -36,9 +36,10 @@ func (f *Follower) listHeldAssignments(first, end uint64) (assignments []network
 
 // findCoveredConflict returns the first unconfirmed assignment before the last of entryCount that differs at one of peers, or nil.
 // With requireConfirmed, a peer counts only if it has confirmed its own.
+// matchedCount is the end of the last batch without a conflict, or 0. It is valid after an error too.
 func (f *Follower) findCoveredConflict(
 	ctx context.Context, peers []network.Identity, entryCount uint64, requireConfirmed bool,
-) (conflict *network.Assignment, err error) {
+) (conflict *network.Assignment, matchedCount uint64, err error) {
 	for first := f.GetConfirmedMark().EntryCount; conflict == nil && err == nil; {
 		batch := f.listHeldAssignments(first, max(entryCount, 1)-1)
 		if len(batch) == 0 {
@@ -65,18 +66,24 @@ func (f *Follower) findCoveredConflict(
 		request := &peerpb.ScheduleRequest{Head: f.GetHead(), Selector: &peerpb.ScheduleRequest_FirstIndex{FirstIndex: batch[0].Index}, OmitEpochs: true}
 		err = CallAny(ctx, f.config.Mesh, peers, transport.KindScheduleFetch, request, HedgeDelay, compare)
 		first = batch[len(batch)-1].Index + 1
+		if conflict == nil && err == nil {
+			matchedCount = first
+		}
 	}
-	return conflict, err
+	return conflict, matchedCount, err
 }
 
-// adoptMark raises this node's mark to that of a registry node, whose hash has matched. The node's next head repeats a failed attempt.
+// adoptMark raises this node's mark to that of a registry node, whose hash has matched.
+// After an error it raises the mark over the batches that have matched, so the next attempt resumes there.
 func (m *marks) adoptMark(ctx context.Context, mark *peerpb.ScheduleMark) {
 	f := m.follower
 	m.set(mark.GetRosterVersion(), 0)
 	ctx, cancel := context.WithTimeout(ctx, SurveyTimeout)
 	defer cancel()
+	f.updateMutex.Lock()
 	importCount := f.unconfirmedImportCount.Load()
-	conflict, err := f.findCoveredConflict(ctx, f.selectCandidates(f.ListPeers(network.RoleRegistry)), mark.GetEntryCount(), true)
+	f.updateMutex.Unlock()
+	conflict, matchedCount, err := f.findCoveredConflict(ctx, f.selectCandidates(f.ListPeers(network.RoleRegistry)), mark.GetEntryCount(), true)
 	f.updateMutex.Lock()
 	defer f.updateMutex.Unlock()
 	switch {
@@ -84,11 +91,12 @@ func (m *marks) adoptMark(ctx context.Context, mark *peerpb.ScheduleMark) {
 		// One registry node may lie, so runComparison decides.
 		f.store.relayed.add(*conflict, false)
 		f.progress.Notify()
+	case importCount != f.unconfirmedImportCount.Load():
+		wakeup.Signal(m.wake)
 	case err != nil:
 		f.config.Log.Debug("compare the unconfirmed assignments", "error", err)
-	case importCount == f.unconfirmedImportCount.Load():
-		m.raise(mark.GetRosterVersion(), mark.GetEntryCount())
+		m.raise(mark.GetRosterVersion(), matchedCount)
 	default:
-		wakeup.Signal(m.wake)
+		m.raise(mark.GetRosterVersion(), mark.GetEntryCount())
 	}
 }

@@ -41,7 +41,8 @@ type Follower struct {
 	// view is replaced only under updateMutex.
 	view        atomic.Pointer[view]
 	updateMutex sync.Mutex
-	// unconfirmedImportCount counts the imported entries that no registry node has supplied as confirmed. It grows only under updateMutex.
+	// unconfirmedImportCount counts the imported entries below the head that no registry node has supplied as confirmed.
+	// It grows only under updateMutex.
 	unconfirmedImportCount atomic.Uint64
 
 	dkg         atomic.Pointer[tuvalov1.DkgStatus]

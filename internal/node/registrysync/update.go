@@ -133,7 +133,8 @@ func (f *Follower) importUpdate(update *peerpb.ScheduleUpdate, isRelayed bool) (
 		if entry, err = f.addEntry(&next, message, isRelayed || isUnconfirmed && index < f.GetConfirmedMark().EntryCount); err != nil {
 			break
 		}
-		if isRelayed || isUnconfirmed {
+		// An entry beyond the published head is also beyond any mark that adoptMark is comparing.
+		if (isRelayed || isUnconfirmed) && index < f.GetEntryCount() {
 			f.unconfirmedImportCount.Add(1)
 		}
 		entries = append(entries, entry)
