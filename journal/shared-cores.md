@@ -78,6 +78,35 @@ No setting and no detection of a shared machine is needed. Pauses of 60 and 67 r
 | Pinned threads | Measured only on a busy host. A real-time thread on one core would hold a task for ever |
 | No part moves | About 15 faster, but a stalled gateway would hold the round |
 
+## Result
+
+The same load, alternating with 43d4bbc2, three runs of seven large rounds each. The new version also has the cheaper check and squaring below.
+
+| | Open | Median of the small rounds | Slowest release | Receipt p50 / p99 during a large round | Gateways' pauses | Values by client, gateways in % | Idle |
+|---|---|---|---|---|---|---|---|
+| Before | 363–480, 352–473, 370–403 | 110, 93, 91 | 72, 55, 54 | 54 / 163, 45 / 266, 44 / 120 | 46, 85, 69 | 56–65, 49–60 | 34 to 42 |
+| After | 336–355, 308–351, 320–345 | 83, 82, 85 | 40, 44, 77 | 45 / 83, 41 / 88, 45 / 95 | None above 8 | 92–97, 11–15 | 12 to 14 |
+
+Of the 335 that remain, the kernel takes 166, the rest of the client's process 59, the keypers 46, the gateways' intake 37 and idle time 13.
+
+## A third cause of late releases
+
+**This one is not fixed.** `peak` still had single releases of 60 to 90, in small rounds, which the first traces had not covered. Six further runs of 27 rounds had seven above 55:
+
+| Bids | The first gateway has the release | The client has received it | `WatchReleases` yields it |
+|---|---|---|---|
+| The median round | 18 to 23 | 21 to 28 | 25 to 35 |
+| 3,795 | 26 | 38 | 89 |
+| 4,002 | 20 | 25 | 80 |
+| 4,002 | 18 | 24 | 70 |
+| 3,500 | 23 | 29 | 63 |
+| 2,724 | 20 | 20 | 60 |
+| 4,058 | 20 | 55 | 58 |
+| 1,008 | 20 | 27 | 57 |
+
+So the network is on time. In all but one, verifying the release took 30 to 55 instead of about 6, on one goroutine. Only the last of them was near a garbage collection.
+That process also runs 32 pairing threads and the load generator. Whether the goroutine waits for a core or for a P was not traced.
+
 ## The floor
 
 14,000 pairings take 150 of the machine, at 340 µs each with all cores busy. The key takes 9, the keypers' release about 20 and the check about 15.
