@@ -89,6 +89,14 @@ The same load, alternating with 43d4bbc2, three runs of seven large rounds each.
 
 Of the 335 that remain, the kernel takes 166, the rest of the client's process 59, the keypers 46, the gateways' intake 37 and idle time 13.
 
+`peak` itself is in [performance.md](../docs/performance.md#one-machine). By the medians its open p99 is 56% of c8ecc101's, so the goal of half is missed, at about [the floor](#the-floor).
+Its receipt p99 is below c8ecc101's in the two quiet runs. An earlier series at 1412db80 met a busy host:
+
+| | Open p99 | Release p99 | Receipt p99 | CPU-seconds withheld |
+|---|---|---|---|---|
+| 1412db80 | 421, 362, 328 | 126, 97, 88 | 138, 109, 75 | 216, 101, 23 |
+| c8ecc101 | 523, 1,626, 966 | 55, 339, 91 | 79, 247, 115 | 23, 562, 327 |
+
 ## A third cause of late releases
 
 **This one is not fixed.** `peak` still had single releases of 60 to 90, in small rounds, which the first traces had not covered. Six further runs of 27 rounds had seven above 55:
