@@ -117,3 +117,55 @@ The gateways dialled again until second 32, without an election. Four of 170 rou
 **The client does not recover.** Its estimate of a round trip is the minimum of its lifetime, so it sent the distant gateways large parts on one connection. In a traced round none of their answers arrived in time.
 Its 14 large rounds had a median of 215, and its plain releases took 175 instead of 145. A new network on the same machines had 172 to 241, with a median of 191.
 Replacing the estimate every 20 s was not tried: a saturated uplink or a busy client would then make near gateways look distant.
+
+## The venue on Zen 4
+
+These hosts withheld 1 to 4 cores of most gateways. Runs of 20 s at 20,000 bids/s, in this order. Between the two commits, the client's check became a fifth cheaper, and parts move earlier.
+
+| Commit | Openers | Plaintext p50 / p99 / max | Receipt p50 / p99 | Acknowledged | Anchored, of 205 |
+|---|---|---|---|---|---|
+| ba13ceaf | 0 | 42 / 77 / 96 | 65 / 160 | 99.96% | 189 |
+| 43d4bbc2 | 0 | 44 / 58 / 76 | 55 / 155 | 99.92% | 202 |
+| ba13ceaf | 6 | 35 / 59 / 93 | 52 / 141 | 99.96% | 200 |
+| 43d4bbc2 | 6 | 36 / 56 / 61 | 48 / 113 | 99.99% | 205 |
+| ba13ceaf | 3 | 37 / 87 / 140 | 42 / 109 | 99.99% | 202 |
+| 43d4bbc2 | 6 | 38 / 72 / 195 | 49 / 267 | 99.57% | 201 |
+| ba13ceaf | 6 | 41 / 96 / 168 | 80 / 433 | 98.33% | 187 |
+
+The newer commit was worse in the tail of all three pairs. I suspected its early collection at the gateways, but the sampled gateway collected no more often: 16 to 19 times against 19 to 23.
+Its first and last run also had the most withheld time at the gateways. So the comparison decides nothing. Three openers gave most of the gain of six in the median.
+
+### Ten minutes with faults
+
+The code of 5f7d292f on the same machines, with six openers: 20,000 bids/s, six bursts of 50,000, ten key changes, and the eight faults of `venue-faults` twice, 30 s apart.
+11,821,884 bids were acknowledged and opened, 301,737 too late and 62,302 refused. There was no violation and no unknown outcome. The run's check ended about 50 s after its load.
+
+| Rounds | Count | Plaintext p50 / p99 / max | Anchored |
+|---|---|---|---|
+| All | 6,005 | 33 / 168 / 360 | 5,352 |
+| 66 s without a fault or burst | 660 | 30 / 43 / 73 | 660 |
+| While the gateway whose host withheld 3.2 cores on average led | 2,170 | 36 / 222 / 360 | 1,603 |
+| While another one led | 3,830 | 31 / 83 / 254 | 3,744 |
+
+The plaintexts met their target. **Receipts and anchors missed theirs:** 97.0% acknowledged against 99, and a p99 of 131 without faults against 100.
+That gateway led from the start, and won four of the eight elections after faults. In its worst 30 s a third of the bids were lost.
+It was deposed once, when it fell silent. A leader that is merely short of CPU time is not replaced, unlike one with a slow disk or lossy links. That is the next thing to build.
+
+### Four markets
+
+`venue-markets` for 40 s at 5f7d292f, on 38 machines without openers, each market with its own client. Four gateways lost 2.5 to 5.3 cores, and a machine of keypers and registry nodes 2.7.
+
+| Bids/s | Plaintext p50 / p99 | Receipt p50 / p99 | Acknowledged | Anchored, of 405 |
+|---|---|---|---|---|
+| 20,000 | 103 / 244 | 89 / 311 | 99.3% | 179 |
+| 15,000 | 84 / 247 | 89 / 287 | 99.3% | 208 |
+| 10,000 | 60 / 275 | 70 / 197 | 99.9% | 275 |
+| 5,000 | 64 / 293 | 76 / 228 | 99.7% | 264 |
+
+No market had a violation. The release took 60 / 120 in all four, against 35 / 55 with one market, so a shared part was slow: the four machines of keypers and registry were 60 to 85% busy or withheld.
+Half a core for each keyper is probably too little for four markets. That was not traced, and not repeated with more.
+
+### A backlog
+
+At ba13ceaf, 22 keypers were killed for 60 s under 300 bids/s. After two had restarted, the last of the 600 rounds was released at 1,239 and opened at 2,822.
+When the other twenty returned, the plaintext p99 was 43, against 35 before. An outage of 6,000 rounds was not run.
