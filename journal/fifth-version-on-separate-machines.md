@@ -169,3 +169,24 @@ Half a core for each keyper is probably too little for four markets. That was no
 
 At ba13ceaf, 22 keypers were killed for 60 s under 300 bids/s. After two had restarted, the last of the 600 rounds was released at 1,239 and opened at 2,822.
 When the other twenty returned, the plaintext p99 was 43, against 35 before. An outage of 6,000 rounds was not run.
+
+## `peak`, final runs
+
+[performance.md](../docs/performance.md#opening-rounds) has every run of f667698c on Zen 5. The rounds of 14,000 bids, as opened:
+
+| Links | f667698c | c8ecc101 |
+|---|---|---|
+| One site | 110, 76, 66, 65; 87, 72, 69, 68; 85, 156, 83, 72 | 320, 239, 241, 267; 297, 275, 246, 255; 258, 294, 262, 339 |
+| Four regions | 192, 179, 175, 176; 201, 204, 226, 193; 193, 201, 188, 220 | 408, 617, 402, 313; 292, 290, 301, 320; 361, 350, 293, 360 |
+
+| Goal | Result | What holds it |
+|---|---|---|
+| Open p99 65 in one site | 87 to 179 | The best large rounds reach 65, which is the cores' limit. The tail was not traced on these machines |
+| 160 in four regions | 208 to 226 | The near cores until 130, when the distant answers begin. The best rounds took 172 to 179 |
+| 145 with ten openers | 152, and 146 for the plaintexts | The release's three trips, at 140 / 152 |
+| Receipt p50 15 in one site | 22 to 28 | A probe, an append and a confirmation in series, each through tunnels and two with syncs. Not traced |
+| 180 in four regions | 258 to 295 | [Three round trips](leader-confirms.md#the-round-trips-between-regions), which are 240 |
+
+**Two things are unexplained.** The first run in one site had seven consecutive ordinary rounds of which six took 102 to 179, with slow releases too. No DKG ran then. A host's contention would fit, but only each run's mean was recorded.
+And the slowest release in one site was worse than c8ecc101's in all three pairs, 74 to 102 against 37 to 49, as was its median, 28 to 34 against 24 to 27.
+The gateways now compute pairings while they combine the signature, which is the likely cause.
