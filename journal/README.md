@@ -240,6 +240,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [client-check](client-check.md) | The clients' fixes on real processes, and a second reading of changed tests | |
 | [witness-check](witness-check.md) | The witness rule, on real processes | |
 | [review-of-changed-checks](review-of-changed-checks.md) | The checker, the removed tests and the promises against c8ecc101, and commits that had no tester | |
+| [fault-check-with-auctions](fault-check-with-auctions.md) | The promises under faults with auctions, sessions and consumers, at one and ten rounds a second | |
 | [sweep-of-scenarios](sweep-of-scenarios.md) | Scenarios, scripts of earlier bugs, fuzzing and a fresh clone, on a starved machine | |
 
 ## Measurements
