@@ -43,7 +43,7 @@ No node lied, no clock was wrong, no keyper was replaced, and no majority lost i
 
 ## The violations at 100 ms
 
-They are not diagnosed.
+Their cause is not proven.
 
 | Seconds | Circumstances | From the trigger to the plaintext |
 |---|---|---|
@@ -53,6 +53,20 @@ They are not diagnosed.
 | 593 to 647 | No fault was left. 30 to 37% steal time, and about 10% idle | Up to 20.9 s |
 
 The host's contention may explain the last two, but not the second. At the end, one keyper that had restarted a minute earlier was not ready for 15 s, with 39 rounds unreleased. It had every release in the final read.
+
+A later reading of the record, in intervals of 4 s, points to the recorder's own lack of CPU. It logged its pauses, and all its streams shared one process:
+
+| Seconds | The recorder's pauses in each 4 s | Its cores | The machine's idle time |
+|---|---|---|---|
+| 340 and 436, without late rounds | None | 2.7 to 2.9 | 21% |
+| 348 to 356 | 1.3 to 1.6 s | 2.2 to 2.8 | 12% |
+| 428, while every node started | 1.2 s | 3.5 | 25% |
+| 516 to 536 | 0.8 to 3.1 s | 1.4 to 2.2 | 8 to 11% |
+| 592 to 636 | 0.8 to 3.3 s | 0.7 to 2.3 | 8 to 12% |
+
+In the last stretch the streams kept delivering, but mostly fewer than ten rounds a second, so their lag added up. They caught up once the recorder had about three cores again.
+The client's own low CPU share would explain that without a stall of any node. On separate machines, ten minutes at ten times the load [had no late round](fifth-version-on-separate-machines.md), though with simpler faults.
+While every node was down, the recorder used 9 cores. We did not find out how much of that was the SDK's retries.
 
 In rehearsals with 40 to 60% steal time, deadlines were missed even with four keypers. One with four lost majorities lost bids only in marked rounds.
 After the two runs, both groups of a small network were restored from copies about 1 s old, and every keyper was killed too. The round that lost 100 acknowledged bids was marked.
