@@ -97,7 +97,7 @@ func Setup(runtime *node.Runtime) error {
 		Name:     GroupName, Directory: runtime.Data, Mesh: runtime.Mesh, Self: runtime.Self, Machine: s.machine, Log: runtime.Log, Metrics: runtime.Metrics,
 		InitialMembers: replicaadmin.ListMembers(runtime.Chain, &runtime.Chain.Genesis.Roster, network.RoleRegistry),
 		Bootstrap:      runtime.Config.Bootstrap,
-		MaxFormat:      auctionsFormat,
+		MaxFormat:      replication.CurrentFormat,
 		// An entry that a later leader replaced may contradict what was published, and all of that is imported again.
 		RebuildsFromCommit: true,
 		RetriesOpen:        true,

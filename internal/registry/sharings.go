@@ -35,8 +35,8 @@ func (s *server) requestLongTermKey(ctx context.Context) error {
 	for _, role := range network.Roles {
 		for _, member := range latest.ListAllMembers(role) {
 			if registrysync.IsOutdatedPeer(s.runtime.Mesh, member.Identity) {
-				return fmt.Errorf("auctions need every node upgraded: %s has wire level %d, expected %d",
-					member.Name, s.runtime.Mesh.GetWireLevel(member.Identity), transport.WireLevel)
+				return fmt.Errorf("auctions need every node upgraded: %s has wire level %d, expected at least %d",
+					member.Name, s.runtime.Mesh.GetWireLevel(member.Identity), registrysync.ConfirmingWireLevel)
 			}
 		}
 	}

@@ -11,8 +11,8 @@ import (
 // TLS handshake, so a network can be upgraded one node at a time.
 const (
 	// WireLevel is the level of this version.
-	WireLevel = 5
-	// minWireLevel is the level of the previous version. An older node completes the handshake, which
+	WireLevel = 6
+	// minWireLevel is the lowest level that may connect. An older node completes the handshake, which
 	// identifies it for the diagnosis, and is then refused.
 	minWireLevel = 4
 )

@@ -23,8 +23,8 @@ const (
 	ConfirmingFormat = 4
 )
 
-// CurrentFormat is the highest format of the gateways in this version. The registry has no use for format 4.
-const CurrentFormat = 5
+// CurrentFormat is the highest format of this version. The registry has no use for format 4.
+const CurrentFormat = 6
 
 // GetFormat returns the data format that membership has activated.
 func GetFormat(membership *peerpb.ReplicationMembership) uint32 {

@@ -30,7 +30,7 @@ const (
 	// FormatVersion is the version of every file that this version writes.
 	FormatVersion = 1
 	// MaxDirectoryFormat is the highest argument of RequireFormat, which only the binding's envelope holds.
-	MaxDirectoryFormat = 5
+	MaxDirectoryFormat = 6
 	// MaxFileSize bounds the payload of WriteFile and the result of ReadRawFile.
 	MaxFileSize = 256 << 20
 )
