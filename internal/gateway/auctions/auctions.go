@@ -49,6 +49,11 @@ func (c *Catalog) FindByName(name string) (found *auction.Auction) {
 	return found
 }
 
+// GetLastRecordRound returns the round in which found, a result of this catalog, was last changed or locked.
+func (c *Catalog) GetLastRecordRound(found *auction.Auction) network.Round {
+	return c.log.ReadRecord(found.RecordIndexes[len(found.RecordIndexes)-1]).Round
+}
+
 // FindSigningID is setkey.FindSigningID for this market.
 func (c *Catalog) FindSigningID(key network.Round) (network.Hash, error) {
 	return setkey.FindSigningID(c.log.View, c.marketID, key)

@@ -63,6 +63,7 @@ func readAuctionEnd(state pebble.Reader, progress *Progress, number auction.Numb
 }
 
 // EndAuctions starts the retention of auctions that are cancelled, or whose keys this gateway holds.
+// The round of the cancellation or the opening must be closed.
 func (l *Log) EndAuctions(ctx context.Context, numbers []auction.Number) error {
 	return proposeItems(ctx, l, commandEndAuction, numbers...)
 }

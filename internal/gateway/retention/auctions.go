@@ -8,6 +8,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // commandTimeout bounds a pass. The next one starts from the stored state.
@@ -25,13 +26,15 @@ type AuctionExpirer struct {
 func (e AuctionExpirer) RunPass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
+	progress := e.Log.GetProgress()
 	retained, err := e.Log.ListRetainedAuctions()
 	var ended []auction.Number
 	for _, stored := range retained {
-		if stored.IsDue {
+		// The stored end can be too early: an earlier version may have committed it, or a leader from before a recovery.
+		if stored.IsDue && e.hasEndedBy(stored, progress.ExpiredThrough) {
 			// An auction whose bids are unreadable must not hold up the others.
 			err = cmp.Or(e.Log.ExpireAuction(ctx, stored), err)
-		} else if !stored.HasEnded && e.hasEnded(e.Auctions.FindByKey(stored.SetKeys[0])) {
+		} else if !stored.HasEnded && e.hasEndedBy(stored, progress.ClosedThrough) {
 			ended = append(ended, stored.Number)
 		}
 	}
@@ -41,7 +44,15 @@ func (e AuctionExpirer) RunPass(ctx context.Context) error {
 	return err
 }
 
-// hasEnded waits for the key and not for the opening round, because a late lock must not shorten the time in which the bids can be opened.
-func (e AuctionExpirer) hasEnded(current *auction.Auction) bool {
-	return current != nil && (current.Status == auction.StatusCancelled || current.Lock != nil && current.Lock.Number <= e.GetReleasedLock())
+// hasEndedBy reports whether the auction was opened or cancelled in round or earlier. Consumers protect an auction only through that round.
+// It also waits for the key, because a late lock must not shorten the time in which the bids can be opened.
+func (e AuctionExpirer) hasEndedBy(stored bidlog.RetainedAuction, round network.Round) bool {
+	switch current := e.Auctions.FindByKey(stored.SetKeys[0]); {
+	case current == nil:
+		return false
+	case current.Status == auction.StatusCancelled:
+		return e.Auctions.GetLastRecordRound(current) <= round
+	default:
+		return current.Lock != nil && current.Lock.Number <= e.GetReleasedLock() && current.Lock.OpeningRound <= round
+	}
 }

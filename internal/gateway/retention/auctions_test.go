@@ -46,3 +46,41 @@ func TestRetentionOfAnAuctionStartsWithItsKeyOrItsCancellation(t *testing.T) {
 	releasedLock = 1
 	require.Equal(t, []bool{true, true, false}, runPass())
 }
+
+// A restarted leader can have an auction's key or cancellation long before it can close the rounds of its outage.
+func TestAuctionDoesNotExpireBeforeTheRoundOfItsOpeningOrCancellation(t *testing.T) {
+	for name, isEndStored := range map[string]bool{"leader ends the auctions": false, "an early end is already stored": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, ctx := bidlogtest.NewCluster(t), t.Context()
+			records, trader := auctiontest.New(t, cluster.Network), cluster.EnrollTrader("trader", 0)
+			records.CommitCommands(2, records.NewCreate("opened", 500, 500), records.NewCreate("cancelled", 500, 500))
+			records.CommitCommands(300, records.NewChange("cancelled", auction.ActionCancel, 0, 0))
+			records.CommitLocks(600)
+			for number := auction.Number(1); number <= 2; number++ {
+				cluster.Submit(cluster.SealMany(cluster.NewAuctionSealer(number, 500).Encapsulate(trader), 1)...)
+			}
+			copied, err := auctionlog.Open(datadirtest.Open(t, vfs.NewMem()), func() *network.Chain { return cluster.Chain })
+			require.NoError(t, err)
+			require.NoError(t, copied.Append(ctx, records.Records...))
+			expirer := retention.AuctionExpirer{
+				Log: cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return 1 },
+			}
+			expireThrough := func(round network.Round) []auction.Number {
+				cluster.CloseRounds(round, round)
+				require.NoError(t, expirer.RunPass(ctx))
+				require.NoError(t, cluster.Leader.ExpireRounds(ctx, round, network.Hash{}))
+				require.NoError(t, expirer.RunPass(ctx))
+				retained, err := cluster.Leader.ListRetainedAuctions()
+				require.NoError(t, err)
+				return convert.Map(retained, func(stored bidlog.RetainedAuction) auction.Number { return stored.Number })
+			}
+			if isEndStored {
+				require.NoError(t, cluster.Leader.EndAuctions(ctx, []auction.Number{1, 2}))
+			}
+			require.Equal(t, []auction.Number{1, 2}, expireThrough(299))
+			require.Equal(t, []auction.Number{1}, expireThrough(300))
+			require.Equal(t, []auction.Number{1}, expireThrough(499))
+			require.Empty(t, expireThrough(500))
+		})
+	}
+}
