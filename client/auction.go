@@ -40,6 +40,8 @@ type Auction struct {
 // ListedAuction is a gateway's word about an auction.
 type ListedAuction struct {
 	proof.AuctionSummary
+	// IsHalted means that the auction takes no bids, also if it is locked.
+	IsHalted bool `json:"halted,omitzero"`
 	// IncompleteClosingRounds may lack acknowledged bids, because the gateways were recovered. A trader should submit its bids again.
 	IncompleteClosingRounds []network.Round `json:"incomplete_closing_rounds,omitempty"`
 }
@@ -167,7 +169,7 @@ func (c *Client) fetchAuctionPage(ctx context.Context, request *tuvalov1.ListAuc
 		}
 		var reader convert.Reader
 		page := convert.Map(response.Msg.GetAuctions(), func(summary *tuvalov1.AuctionSummary) ListedAuction {
-			return ListedAuction{reader.ReadAuctionSummary(summary), readIncompleteRounds(summary)}
+			return ListedAuction{reader.ReadAuctionSummary(summary), summary.GetHalted(), readIncompleteRounds(summary)}
 		})
 		previous := request.GetAfterNumber()
 		for _, summary := range page {
@@ -249,10 +251,12 @@ func (a *Auction) FindClosingRound(ctx context.Context) (_ network.Round, err er
 			return 0, err
 		}
 	}
-	switch current.Status {
-	case proof.AuctionHalted:
+	switch {
+	case current.Status == proof.AuctionLocked && current.IsHalted():
+		return 0, &RefusalError{Reason: ErrAuctionHalted, Message: fmt.Sprintf("%q takes no more bids, because it was not resumed before its lock", a.Name)}
+	case current.IsHalted():
 		return 0, &RefusalError{Reason: ErrAuctionHalted, Message: fmt.Sprintf("%q takes no bid until it is resumed", a.Name)}
-	case proof.AuctionCancelled:
+	case current.Status == proof.AuctionCancelled:
 		return 0, &RefusalError{Reason: ErrAuctionCancelled, Message: fmt.Sprintf("%q takes no bid", a.Name)}
 	}
 	return current.GetClosingRound(), nil

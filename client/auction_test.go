@@ -189,3 +189,16 @@ func TestErrorNamesAnUpgradeIfTheGatewaysLackTheProcedure(t *testing.T) {
 		require.ErrorContains(t, err, "may need an upgrade", name)
 	}
 }
+
+func TestHaltOutlastsTheLock(t *testing.T) {
+	m := startMockAuctions(t)
+	m.updateLog(func() {
+		m.log.CommitCommands(3, m.log.NewChange("bridge", auction.ActionHalt, 0, 0))
+		m.log.CommitLocks(2100)
+	})
+	tender, err := m.client.GetAuction(t.Context(), "bridge")
+	require.NoError(t, err)
+	require.Equal(t, proof.AuctionLocked, tender.Status)
+	_, err = tender.Seal(t.Context(), m.trader, []byte("price"))
+	require.ErrorIs(t, err, client.ErrAuctionHalted)
+}

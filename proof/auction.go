@@ -150,6 +150,11 @@ func decodePermissions(set rules.Permissions) AuctionPermissions {
 	return AuctionPermissions{Postpone: set&rules.MayPostpone != 0, Halt: set&rules.MayHalt != 0, Cancel: set&rules.MayCancel != 0}
 }
 
+// IsHalted reports whether the last change is a halt, so that the auction takes no bids. Unlike AuctionHalted, this outlasts the lock.
+func (a *Auction) IsHalted() bool {
+	return len(a.Changes) > 0 && a.Changes[len(a.Changes)-1].Action == rules.ActionHalt.String()
+}
+
 // GetTarget returns what the bids of closingRound are sealed to, and fails unless that is a closing round.
 func (a *Auction) GetTarget(networkID network.Hash, closingRound network.Round) (bid.Target, error) {
 	if !slices.Contains(a.ClosingRounds, closingRound) {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -171,7 +172,7 @@ func newAuctionListCommand() *cobra.Command {
 				opening = "never"
 			}
 			err = cmp.Or(err, printResult(command, summary, "%s\t%s\t%s\t%s",
-				summary.Name, summary.Status, formatTime(s.genesis.GetTriggerTime(summary.GetClosingRound())), opening))
+				summary.Name, auction.DescribeStatus(summary.Status, summary.IsHalted), formatTime(s.genesis.GetTriggerTime(summary.GetClosingRound())), opening))
 		}
 		return errors.Join(err, table.Flush())
 	})
@@ -238,7 +239,7 @@ func describeAuctionState(genesis *network.Genesis, verified *proof.Auction) str
 	case verified.Status == proof.AuctionCancelled:
 		return fmt.Sprintf("was cancelled at %s, and never opens", describeRoundTime(genesis, verified.Changes[len(verified.Changes)-1].RecordedRound))
 	}
-	return fmt.Sprintf("is %s, and opens at %s", verified.Status, describeRoundTime(genesis, verified.OpeningRound))
+	return fmt.Sprintf("is %s, and opens at %s", auction.DescribeStatus(verified.Status, verified.IsHalted()), describeRoundTime(genesis, verified.OpeningRound))
 }
 
 func (s *session) printAuction(verified *proof.Auction) error {

@@ -340,3 +340,22 @@ func TestRecoveryFromABackupMarksTheAuctionsThatMayHaveLostBids(t *testing.T) {
 	require.Equal(t, []uint32{0}, response.GetIncompleteAuctionVerdicts())
 	require.Empty(t, response.GetIncompleteRounds())
 }
+
+func TestHaltedAuctionRefusesBidsAfterItsLock(t *testing.T) {
+	t.Parallel()
+	n := startAuctionNetwork(t, time.Hour)
+	n.fetchKey()
+	var halted *auction.Auction
+	// On a slow machine the deadline can pass before the halt.
+	for attempt := 1; halted == nil; attempt++ {
+		closingRound := n.getRoundAfter(auction.ChangeLead + time.Duration(2*attempt)*time.Second)
+		create := n.newCreate(fmt.Sprint("tender-", attempt), closingRound, closingRound)
+		create.Terms.LatestRound = closingRound
+		if created := n.submitCommand(create); created != nil {
+			halted = n.submitCommand(newChange(created, auction.ActionHalt, 0, 0))
+		}
+	}
+	wait.Until(t, wait.NewCheck("the lock", func() bool { return n.fetchAuction(n.gateways[1], halted.Name).GetLockNumber() > 0 }))
+	require.Equal(t, tuvalov1.RefusalReason_REFUSAL_REASON_AUCTION_HALTED, n.submitBid(n.gateways[1], halted, n.sealBid(halted, "price")))
+	require.True(t, n.fetchAuction(n.gateways[1], halted.Name).GetHalted())
+}

@@ -168,8 +168,10 @@ type AuctionSummary struct {
 	LockNumber uint64 `protobuf:"varint,10,opt,name=lock_number,json=lockNumber,proto3" json:"lock_number,omitempty"`
 	// Those of `closing_rounds` that may lack acknowledged bids, because the gateways were recovered. Submit your bids again.
 	IncompleteClosingRounds []uint64 `protobuf:"varint,11,rep,packed,name=incomplete_closing_rounds,json=incompleteClosingRounds,proto3" json:"incomplete_closing_rounds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The last command is a halt, so the auction takes no bids. Unlike the status, this outlasts the lock.
+	Halted        bool `protobuf:"varint,12,opt,name=halted,proto3" json:"halted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuctionSummary) Reset() {
@@ -277,6 +279,13 @@ func (x *AuctionSummary) GetIncompleteClosingRounds() []uint64 {
 		return x.IncompleteClosingRounds
 	}
 	return nil
+}
+
+func (x *AuctionSummary) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
 }
 
 type AuctionTerms struct {
@@ -848,7 +857,7 @@ var File_tuvalo_v1_auction_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_auction_proto_rawDesc = "" +
 	"\n" +
-	"\x17tuvalo/v1/auction.proto\x12\ttuvalo.v1\"\x9b\x03\n" +
+	"\x17tuvalo/v1/auction.proto\x12\ttuvalo.v1\"\xb3\x03\n" +
 	"\x0eAuctionSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
@@ -863,7 +872,8 @@ const file_tuvalo_v1_auction_proto_rawDesc = "" +
 	"\vlock_number\x18\n" +
 	" \x01(\x04R\n" +
 	"lockNumber\x12:\n" +
-	"\x19incomplete_closing_rounds\x18\v \x03(\x04R\x17incompleteClosingRounds\"\xda\x01\n" +
+	"\x19incomplete_closing_rounds\x18\v \x03(\x04R\x17incompleteClosingRounds\x12\x16\n" +
+	"\x06halted\x18\f \x01(\bR\x06halted\"\xda\x01\n" +
 	"\fAuctionTerms\x12%\n" +
 	"\x0eearliest_round\x18\x01 \x01(\x04R\rearliestRound\x12!\n" +
 	"\flatest_round\x18\x02 \x01(\x04R\vlatestRound\x12@\n" +

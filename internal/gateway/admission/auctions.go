@@ -45,14 +45,14 @@ func (b *batch) selectUnsuspended(ctx context.Context, outcomes []*Outcome) []*O
 	var halted, cancelled []*Outcome
 	outcomes = slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
 		switch {
-		case outcome.Auction != nil && outcome.Auction.Status == auction.StatusHalted:
+		case outcome.Auction != nil && outcome.Auction.IsHalted:
 			halted = append(halted, outcome)
 		case outcome.Auction != nil && outcome.Auction.Status == auction.StatusCancelled:
 			cancelled = append(cancelled, outcome)
 		default:
 			return false
 		}
-		outcome.Explanation = fmt.Sprintf("auction %q is %s", outcome.Auction.Name, outcome.Auction.Status)
+		outcome.Explanation = fmt.Sprintf("auction %q is %s", outcome.Auction.Name, auction.DescribeStatus(outcome.Auction.Status, outcome.Auction.IsHalted))
 		return true
 	})
 	b.refuseUnlessStored(ctx, halted, bidlog.VerdictAuctionHalted)

@@ -34,7 +34,10 @@ func (a *laggingAuctions) FindByKey(key network.Round) *auction.Auction {
 	if !found {
 		return nil
 	}
-	return &auction.Auction{Definition: auction.Definition{Name: "tender"}, Identity: bidlogtest.GetAuctionIdentity(setkey.GetNumber(key)), Status: status}
+	return &auction.Auction{
+		Definition: auction.Definition{Name: "tender"}, Identity: bidlogtest.GetAuctionIdentity(setkey.GetNumber(key)),
+		Status: status, IsHalted: status == auction.StatusHalted,
+	}
 }
 
 func TestBidOfAnAuctionNeedsItsCurrentStateAndNoSchedule(t *testing.T) {

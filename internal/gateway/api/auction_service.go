@@ -150,7 +150,7 @@ func (s *auctionService) encodeSummary(current *auction.Auction) *tuvalov1.Aucti
 			EarliestRound: uint64(current.Terms.EarliestRound), LatestRound: uint64(current.Terms.LatestRound),
 			BeforeClose: encodePermissions(current.Terms.BeforeClose), AfterClose: encodePermissions(current.Terms.AfterClose),
 		},
-		Version: current.Version, Status: auctionStatuses[current.Status],
+		Version: current.Version, Status: auctionStatuses[current.Status], Halted: current.IsHalted,
 		ClosingRounds: convert.Map(current.ClosingRounds, encodeRound), OpeningRound: uint64(current.GetOpeningRound()),
 		IncompleteClosingRounds: convert.Map(setkey.SelectClosingRounds(current, s.barrier.GetIncompleteRounds()), encodeRound),
 	}

@@ -29,6 +29,7 @@ type auctionState struct {
 	Identity network.Hash `json:"identity"`
 	// Status is an auction.Status, or stateOpened.
 	Status       string      `json:"status"`
+	IsHalted     bool        `json:"halted"`
 	Version      uint64      `json:"version"`
 	ClosingTimes []time.Time `json:"closing_times"`
 	OpeningTime  time.Time   `json:"opening_time"`
@@ -51,7 +52,7 @@ func listActions(permissions auction.Permissions) []string {
 func (s *server) describeAuction(current *auction.Auction) auctionState {
 	getTime, terms := s.Schedule.GetChain().Genesis.GetTriggerTime, current.Terms
 	state := auctionState{
-		Name: current.Name, Identity: current.Identity, Status: string(current.Status), Version: current.Version,
+		Name: current.Name, Identity: current.Identity, Status: string(current.Status), IsHalted: current.IsHalted, Version: current.Version,
 		ClosingTimes: convert.Map(current.ClosingRounds, getTime), OpeningTime: getTime(current.GetOpeningRound()),
 		EarliestTime: getTime(terms.EarliestRound), LatestTime: getTime(terms.LatestRound),
 		BeforeClose: listActions(terms.BeforeClose), AfterClose: listActions(terms.AfterClose),

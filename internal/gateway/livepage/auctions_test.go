@@ -34,6 +34,10 @@ func TestPageListsAndLooksUpTheAuctionsOfItsMarket(t *testing.T) {
 	foreign.MarketID = g.CreateMarket("second", g.NewNode(network.RoleGateway, 9))
 	log.CommitCommands(2, log.NewCreate("first", 20, 20), log.NewCreate("second", 21, 21), tender, foreign)
 	log.CommitCommands(3, log.NewChange("tender", auction.ActionPostpone, 150, 250), log.NewChange("old-7", auction.ActionCancel, 0, 0))
+	haltedCreate := log.NewCreate("halted", 21, 21)
+	haltedCreate.Terms.LatestRound = 21
+	log.CommitCommands(3, haltedCreate)
+	log.CommitCommands(3, log.NewChange("halted", auction.ActionHalt, 0, 0))
 	log.CommitLocks(11)
 	fetch := func(path string, answer any) int {
 		response := httptest.NewRecorder()
@@ -46,7 +50,8 @@ func TestPageListsAndLooksUpTheAuctionsOfItsMarket(t *testing.T) {
 	fetch("/live/state.json", &state)
 	rows := convert.Map(state.Auctions, func(row auctionState) string { return row.Name + " " + row.Status })
 	require.Len(t, rows, listedAuctions)
-	require.Equal(t, []string{"tender scheduled", "second locked", "first opened", "old-7 cancelled"}, rows[:4])
+	require.Equal(t, []string{"halted locked", "tender scheduled", "second locked", "first opened", "old-7 cancelled"}, rows[:5])
+	require.Equal(t, []bool{true, false, false}, convert.Map(state.Auctions[:3], func(row auctionState) bool { return row.IsHalted }))
 
 	var found auctionState
 	require.Equal(t, http.StatusOK, fetch("/live/auction?name=tender", &found))

@@ -35,6 +35,14 @@ const (
 	StatusLocked    Status = "locked"
 )
 
+// DescribeStatus returns status for a message, with a halt that the lock has made final.
+func DescribeStatus(status Status, isHalted bool) string {
+	if status == StatusLocked && isHalted {
+		return "halted and locked"
+	}
+	return string(status)
+}
+
 // Auction is the state of one auction after some operation. It is immutable.
 type Auction struct {
 	Definition
@@ -42,6 +50,8 @@ type Auction struct {
 	Identity network.Hash
 	Version  uint64
 	Status   Status
+	// IsHalted means that the last command is a halt, so the auction takes no bids. Unlike StatusHalted, it outlasts the lock.
+	IsHalted bool
 	// ClosingRounds is ascending and not empty.
 	ClosingRounds []network.Round
 	// Lock is nil unless Status is StatusLocked.
@@ -122,6 +132,7 @@ func (a *Auction) applyCommand(genesis *network.Genesis, due network.Round, comm
 	}
 	next := *a
 	next.Version++
+	next.IsHalted = command.Action == ActionHalt
 	switch command.Action {
 	case ActionCancel:
 		next.Status = StatusCancelled

@@ -38,6 +38,8 @@ export interface Auction {
   terms: AuctionTerms;
   version: number;
   status: AuctionStatus;
+  /** The last change is a halt, so the auction takes no bids. Unlike the status, this outlasts the lock. */
+  halted: boolean;
   /** Ascending. New bids name the last, and the bids of all of them count. */
   closingRounds: number[];
   /** For a halted auction, the latest round. */
@@ -97,7 +99,7 @@ function applyChange(chain: Chain, reader: Reader, current: Auction | undefined)
     throw new VerificationError(`version ${version} of auction "${name}" does not follow the preceding excerpt`);
   }
   const { closingRounds = [], openingRound: previousRound = 0 } = current ?? {};
-  const next = { name, number, identity, publicKey, terms, version, closingRounds };
+  const next = { name, number, identity, publicKey, terms, version, closingRounds, halted: action === "halt" };
   if (action === "halt") return { ...next, status: "halted", openingRound: latestRound };
   if (action === "cancel") return { ...next, status: "cancelled", openingRound: previousRound };
   if (!action) throw new VerificationError(`version ${version} of auction "${name}" has an unknown action`);

@@ -19,6 +19,7 @@ test("the records of the Go code give each state of an auction", async () => {
   assert.deepEqual(states.map(({ version, status, closingRounds, openingRound }) => [version, status, closingRounds, openingRound]), [
     [1, "scheduled", [20], 30], [2, "scheduled", [20, 40], 50], [3, "halted", [20, 40], 1030], [4, "scheduled", [20, 40], 60], [4, "locked", [20, 40], 60],
   ]);
+  assert.deepEqual(states.map(({ halted }) => halted), [false, false, true, false, false]);
   const { number, identity, publicKey, terms, lockNumber } = states.at(-1);
   assert.deepEqual([number, identity, publicKey, lockNumber], [1, vectors.tender.identity, vectors.tender.public_key, 1]);
   assert.deepEqual(terms, {

@@ -109,7 +109,7 @@ function drawAuction(auction) {
       scheduled: `Scheduled, version ${auction.version}`,
       halted: "Halted: it takes no bids until it is resumed",
       cancelled: "Cancelled: its key is never released",
-      locked: "Locked: it can no longer change",
+      locked: auction.halted ? "Halted and locked: it takes no more bids, and can no longer change" : "Locked: it can no longer change",
       opened: "Opened: its key is released",
     }[auction.status],
     closes: formatInstant(auction.closing_times.at(-1)) + earlierCloses,

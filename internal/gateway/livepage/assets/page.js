@@ -86,10 +86,10 @@ function drawAuctions({ auctions = [] }) {
   for (const section of document.querySelectorAll(".auctions")) section.hidden = auctions.length === 0 && !isAddressed;
   if (isSelecting(getElement("auctions"))) return;
   const formatDate = (text) => new Date(text).toISOString().slice(0, 19).replace("T", " ");
-  drawChildren(getElement("auctions"), "tr", auctions, (row, { name, status, closing_times: closingTimes, opening_time: openingTime }) => {
+  drawChildren(getElement("auctions"), "tr", auctions, (row, { name, status, halted, closing_times: closingTimes, opening_time: openingTime }) => {
     const opening = { cancelled: "never", halted: `by ${formatDate(openingTime)}` }[status] ?? formatDate(openingTime);
-    row.classList.toggle("warning", status === "halted");
-    drawChildren(row, "td", [name, status, formatDate(closingTimes.at(-1)), opening], (cell, text, index) => {
+    row.classList.toggle("warning", halted && status !== "opened");
+    drawChildren(row, "td", [name, halted && status === "locked" ? "halted and locked" : status, formatDate(closingTimes.at(-1)), opening], (cell, text, index) => {
       if (index > 0) setText(cell, text);
       else drawChildren(cell, "a", [text], (link) => setText(Object.assign(link, { href: `?${new URLSearchParams({ auction: name })}` }), text));
     });
