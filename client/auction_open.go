@@ -39,7 +39,7 @@ func (a *OpenedAuction) GetAnchorStatus() proof.AnchorStatus {
 }
 
 // ListIncompleteClosingRounds returns the closing rounds that may lack acknowledged bids after a recovery of the gateways.
-// An anchored one is opened without Options.AcceptIncomplete, although the loss may have preceded its anchor.
+// It is empty without Options.AcceptIncomplete.
 func (a *OpenedAuction) ListIncompleteClosingRounds() (rounds []network.Round) {
 	for _, set := range a.Sets {
 		if set.Root.MayBeIncomplete {
@@ -50,7 +50,8 @@ func (a *OpenedAuction) ListIncompleteClosingRounds() (rounds []network.Round) {
 }
 
 // OpenAuction follows every change of the auction with name until it opens, and returns its bids.
-// It fails with ErrAuctionCancelled once the auction is cancelled. Call it before the opening for the lowest latency.
+// It fails with ErrAuctionCancelled once the auction is cancelled, and with ErrIncomplete if a recovery has marked a
+// closing round and Options.AcceptIncomplete is not set. Call it before the opening for the lowest latency.
 func (e *Exchange) OpenAuction(ctx context.Context, name string) (*OpenedAuction, error) {
 	if err := e.holder.CheckScope(ScopeReadBids); err != nil {
 		return nil, err
@@ -90,7 +91,7 @@ func (e *Exchange) openClosingRound(ctx context.Context, locked *Auction, closin
 		early.release = &proven.Proof.Release
 	}
 	early.Release = *early.release
-	return &early.OpenedRound, locked.getScope().checkMark(early.Root, early.Anchor)
+	return &early.OpenedRound, locked.getScope().checkMark(early.Root)
 }
 
 // ExportAuction waits for the proof of an opened auction, and writes it with the auction's history, and with the

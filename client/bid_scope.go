@@ -78,11 +78,12 @@ func (c bidScope) verifyBidAnswer(ctx context.Context, gateway *endpoint, signer
 	return c.verifyGatewayAnswer(ctx, gateway, signer, func(chain *network.Chain) error { return verify(c.selectBids(chain)) })
 }
 
-// checkMark refuses a closing round that may lack bids, unless it has an anchor: the exchange must not void an auction with a recovery.
-// An anchor that follows the loss does not show that the set is complete, so the root keeps its mark. The gateways refuse a marked round themselves.
-func (c bidScope) checkMark(root proof.BidRoot, anchor *proof.Anchor) error {
-	if c.auction != nil && root.MayBeIncomplete && anchor == nil && !c.options.AcceptIncomplete {
-		return fmt.Errorf("%w: after a recovery of the gateways, closing round %d of auction %q may lack acknowledged bids", ErrIncomplete, root.Round, c.auction.Name)
+// checkMark refuses a closing round that may lack bids, also if it has an anchor, which may follow the loss.
+// The gateways refuse a marked round themselves.
+func (c bidScope) checkMark(root proof.BidRoot) error {
+	if c.auction != nil && root.MayBeIncomplete && !c.options.AcceptIncomplete {
+		return fmt.Errorf("%w: after a recovery of the gateways, closing round %d of auction %q may lack acknowledged bids; "+
+			"to read it anyway, pass --accept-incomplete or set Options.AcceptIncomplete", ErrIncomplete, root.Round, c.auction.Name)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHas
 func (c bidScope) checkInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (included bool, inclusion *proof.Inclusion, err error) {
 	included, inclusion, err = c.fetchInclusion(ctx, round, bidHash, c.options.AcceptIncomplete || c.auction != nil)
 	if err == nil {
-		err = c.checkMark(inclusion.Root, inclusion.Anchor)
+		err = c.checkMark(inclusion.Root)
 	}
 	if err == nil && !included {
 		err = c.completeAbsence(ctx, inclusion)

@@ -112,7 +112,11 @@ func TestAnchoredAuctionShowsThatARecoveryMayHaveLostBids(t *testing.T) {
 	d.waitForStatus(`needs_recovery`)
 	d.recoverGroup(survivor, "")
 
-	// A slow machine recovers after the close. The set is then unanchored, and needs the flag.
+	// The set is anchored, unless a slow machine has recovered after the close.
+	for _, command := range []string{"open tender --json", "export tender"} {
+		_, err = d.tryCommand("", "auction "+command+" --key exchange.key "+networkFlags)
+		require.ErrorContains(t, err, "--accept-incomplete")
+	}
 	output, err := d.newCommand("auction open tender --accept-incomplete --key exchange.key " + networkFlags).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Regexp(t, `auction tender MAY LACK acknowledged bids(?s:.*)auction tender has 0 bids`, string(output))

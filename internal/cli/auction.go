@@ -166,7 +166,7 @@ func newAuctionListCommand() *cobra.Command {
 			err = printResult(command, nil, "NAME\tSTATUS\tCLOSES\tOPENS")
 		}
 		for _, summary := range listed {
-			warnOfIncompleteAuction(command, summary.Name, summary.IncompleteClosingRounds)
+			warnOfIncompleteAuction(command, &summary.AuctionSummary, summary.IncompleteClosingRounds)
 			opening := formatTime(s.genesis.GetTriggerTime(summary.OpeningRound))
 			if summary.Status == proof.AuctionCancelled {
 				opening = "never"
@@ -188,7 +188,7 @@ func newAuctionGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		warnOfIncompleteAuction(command, found.Name, found.IncompleteClosingRounds)
+		warnOfIncompleteAuction(command, &found.AuctionSummary, found.IncompleteClosingRounds)
 		if found.Status == proof.AuctionLocked && time.Now().After(s.genesis.GetTriggerTime(found.OpeningRound)) {
 			ctx, cancel := withTimeout(s.ctx, auctionProofTimeout)
 			defer cancel()
@@ -201,11 +201,15 @@ func newAuctionGetCommand() *cobra.Command {
 	})
 }
 
-func warnOfIncompleteAuction(command *cobra.Command, name string, closingRounds []network.Round) {
-	if len(closingRounds) > 0 {
-		printNote(command, "auction %s MAY LACK acknowledged bids of the closing rounds %d after a recovery of the gateways; "+
-			"while it takes bids, submit them again", name, closingRounds)
+func warnOfIncompleteAuction(command *cobra.Command, marked *proof.AuctionSummary, closingRounds []network.Round) {
+	if len(closingRounds) == 0 {
+		return
 	}
+	advice := ""
+	if marked.IsPending() {
+		advice = "; while it takes bids, submit them again"
+	}
+	printNote(command, "auction %s MAY LACK acknowledged bids of the closing rounds %d after a recovery of the gateways%s", marked.Name, closingRounds, advice)
 }
 
 func describeRoundTime(genesis *network.Genesis, round network.Round) string {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -52,7 +51,7 @@ func attachAuctionOpening(command *cobra.Command, flags sessionFlags, use func(*
 		if err != nil {
 			return err
 		}
-		warnOfIncompleteAuction(command, current.Name, opened.ListIncompleteClosingRounds())
+		warnOfIncompleteAuction(command, &current.AuctionSummary, opened.ListIncompleteClosingRounds())
 		return use(s, opened)
 	})
 }
@@ -81,9 +80,7 @@ func newAuctionOpenCommand() *cobra.Command {
 		} else if status != proof.Anchored {
 			printNote(command, "auction %s is %s", opened.Auction.Name, describeAnchor(status))
 		}
-		buffer := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize)
-		printBids(command, buffer, bids, "", "\n", "")
-		return buffer.Flush()
+		return printBidLines(command, bids, len(opened.ListIncompleteClosingRounds()) > 0)
 	})
 }
 
@@ -183,7 +180,7 @@ func printAuctionAudit(command *cobra.Command, genesis *network.Genesis, audit *
 			incompleteRounds, output.MayBeIncomplete = append(incompleteRounds, set.Round), true
 		}
 	}
-	warnOfIncompleteAuction(command, opened.Name, incompleteRounds)
+	warnOfIncompleteAuction(command, &opened.AuctionSummary, incompleteRounds)
 	if err := anchors.checkRounds(); err != nil {
 		return err
 	}

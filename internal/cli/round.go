@@ -73,6 +73,24 @@ func (b bidOutput) appendJSON(text []byte) []byte {
 // chunks meanwhile. It holds the text of only those, because that of a whole round is several times the round's size.
 func printBids(command *cobra.Command, output *bufio.Writer, bids []client.OpenedBid, prefix, suffix, separator string) {
 	asJSON := isJSON(command)
+	printFormattedBids(command, output, bids, separator, func(text []byte, opened client.OpenedBid) []byte {
+		return append(appendBid(append(text, prefix...), opened, asJSON), suffix...)
+	})
+}
+
+// printBidLines writes one line for each bid. In JSON, each line has the mark of its round or auction.
+func printBidLines(command *cobra.Command, bids []client.OpenedBid, mayBeIncomplete bool) error {
+	output, asJSON := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize), isJSON(command)
+	printFormattedBids(command, output, bids, "", func(text []byte, opened client.OpenedBid) []byte {
+		if text = appendBid(text, opened, asJSON); asJSON && mayBeIncomplete {
+			text = append(text[:len(text)-len("}")], `,"may_be_incomplete":true}`...)
+		}
+		return append(text, '\n')
+	})
+	return output.Flush()
+}
+
+func printFormattedBids(command *cobra.Command, output *bufio.Writer, bids []client.OpenedBid, separator string, format func([]byte, client.OpenedBid) []byte) {
 	formatChunk := func(firstIndex int) printFunc {
 		buffer := chunkBuffers.Get().(*[]byte)
 		text := (*buffer)[:0]
@@ -80,7 +98,7 @@ func printBids(command *cobra.Command, output *bufio.Writer, bids []client.Opene
 			if index > 0 {
 				text = append(text, separator...)
 			}
-			text = append(appendBid(append(text, prefix...), bids[index], asJSON), suffix...)
+			text = format(text, bids[index])
 		}
 		*buffer = text
 		return func() error {
@@ -241,8 +259,6 @@ func newRoundOpenCommand() *cobra.Command {
 		} else if opened.Anchor == nil {
 			printNote(command, "round %d is %s", opened.Release.Round, describeAnchor(opened.AnchorStatus))
 		}
-		buffer := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize)
-		printBids(command, buffer, opened.Bids, "", "\n", "")
-		return buffer.Flush()
+		return printBidLines(command, opened.Bids, opened.Root.MayBeIncomplete)
 	})
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"encoding/json"
 	"errors"
 	"io"
 	"strconv"
@@ -36,4 +37,20 @@ func TestAFailedWriteOfBidsIsReportedByFlush(t *testing.T) {
 	output := bufio.NewWriter(writer)
 	printBids(&cobra.Command{}, output, make([]client.OpenedBid, 3*pendingChunkCount*chunkBidCount), "", "\n", "")
 	require.ErrorIs(t, output.Flush(), cause)
+}
+
+func TestEachJSONLineShowsTheMark(t *testing.T) {
+	for _, mayBeIncomplete := range []bool{false, true} {
+		var output strings.Builder
+		command := &cobra.Command{}
+		command.Flags().Bool("json", true, "")
+		command.SetOut(&output)
+		require.NoError(t, printBidLines(command, make([]client.OpenedBid, 2), mayBeIncomplete))
+		require.Equal(t, 2, strings.Count(output.String(), "\n"))
+		for line := range strings.Lines(output.String()) {
+			var fields map[string]any
+			require.NoError(t, json.Unmarshal([]byte(line), &fields))
+			require.Equal(t, mayBeIncomplete, fields["may_be_incomplete"] == true)
+		}
+	}
 }

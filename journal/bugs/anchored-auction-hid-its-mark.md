@@ -8,5 +8,6 @@ Both showed the mark only for a set without an anchor, as if an anchor proved th
 
 `open`, `export` and `audit` now always warn, and the SDK has `OpenedAuction.ListIncompleteClosingRounds`. Refusing such an auction was rejected:
 the exchange could then void it with a recovery, after it has read the bids.
+That argument was wrong, and [such an auction is now refused by default](marked-auction-opened-with-status-0.md).
 
 Test: `TestAnchoredAuctionShowsThatARecoveryMayHaveLostBids`.

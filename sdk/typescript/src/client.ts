@@ -399,7 +399,7 @@ export class Client {
    * Is `checkBid` for the bid of an auction. It waits for the opening, by default without a timeout, because the auction may be postponed.
    * It throws a `RefusalError` with the reason `auction_cancelled` if the key will never be released.
    */
-  async checkAuctionBid(bid: SealedBid, options?: CallOptions): Promise<CheckedAuctionBid> {
+  async checkAuctionBid(bid: SealedBid, options?: Omit<CheckOptions, "includeDenials">): Promise<CheckedAuctionBid> {
     if (!bid.isAuction) throw new TypeError("the bid is for a round; use checkBid");
     return this.#run({ ...options, timeoutMs: options?.timeoutMs ?? Infinity }, async (scope) => {
       const [chain, bound] = [await this.#auctions.selectChain(scope, bid.epoch), { signal: scope.signal, timeoutMs: Infinity }];
@@ -412,18 +412,22 @@ export class Client {
         const key = (await gateway.auctionProofs.getAuctionProof(request, { signal })).proof?.release?.key ?? new Uint8Array();
         return { ...(await openAuctionBid(chain, bid, key)), auctionKey: encodeHex(key) };
       });
-      const inclusion = await this.checkInclusion({ round: bid.round, bidHash: bid.hash }, { ...bound, auction: name, includeDenials: true });
+      const inclusion = await this.checkInclusion({ round: bid.round, bidHash: bid.hash }, { ...bound, auction: name, includeDenials: true, acceptIncomplete: options?.acceptIncomplete });
       return { ...opened, inclusion };
     });
   }
 
   /**
    * Waits until the round has closed. A receipt together with a proof of absence shows that the gateways dropped an acknowledged bid.
-   * After a recovery of the gateways, a round that may lack acknowledged bids is refused unless `acceptIncomplete` is set.
-   * The closing round of an auction is never refused: its bids count if they match an anchor, whatever `root.mayBeIncomplete` says.
+   * After a recovery of the gateways, a round or a closing round that may lack acknowledged bids is refused unless `acceptIncomplete` is set.
    */
   async checkInclusion(subject: InclusionSubject, options?: CheckOptions & AuctionOptions): Promise<Inclusion> {
     const inclusion = await this.#fetchInclusion(subject, { ...options, assumeSortedLeaves: false });
+    // The gateways refuse a marked round themselves, but serve the closing round of an auction.
+    if (inclusion.root.mayBeIncomplete && !options?.acceptIncomplete) {
+      const cause = `closing round ${subject.round} of the auction may be incomplete: the gateways were recovered, and it may lack acknowledged bids`;
+      throw new ConnectError(`${cause}; to read it anyway, set the option acceptIncomplete`, Code.InvalidArgument);
+    }
     return options?.includeDenials ? inclusion : omitDenials(inclusion);
   }
 

@@ -28,6 +28,8 @@ test("a bid in an incomplete round causes a warning, and the round is refused un
   const client = new Client(devnet.networkFile);
   const trader = await TraderKey.fromPem(devnet.traderPem);
   await client.getRelease(await client.findRoundAfter(1, OPTIONS), OPTIONS);
+  await devnet.runAsExchange("auction", "create", "tender", "--close", "+20");
+  const auctionReceipt = await client.submit(await client.sealAuctionBid(trader, await client.getAuction("tender", OPTIONS), "999", OPTIONS), OPTIONS);
 
   const [survivor, ...lostGateways] = devnet.gateways;
   // Stop both first: otherwise the first one recovers from a majority that still has its data.
@@ -52,4 +54,7 @@ test("a bid in an incomplete round causes a warning, and the round is refused un
   await client.getRelease(receipt.round, OPTIONS);
   // Another process may have sent these bytes, and the exchange may have opened them before the recovery.
   await assert.rejects(client.submit(await parseBid(absent.bytes), OPTIONS), UnknownOutcomeError);
+
+  await assert.rejects(client.checkInclusion(auctionReceipt, OPTIONS), /auction may be incomplete.*acceptIncomplete/);
+  assert.equal((await client.checkInclusion(auctionReceipt, { ...OPTIONS, acceptIncomplete: true })).root.mayBeIncomplete, true);
 });
