@@ -12,7 +12,9 @@ import (
 
 	"filippo.io/age"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // maxHeadSize holds over 2,000 roster changes of 64 keypers.
@@ -23,6 +25,9 @@ var ErrEmpty = errors.New("the store holds no archive")
 
 // ErrNoHead means that a store has files, but no head.
 var ErrNoHead = errors.New(headName + " is missing, so a removal of the last files would not show")
+
+// ErrTruncated means that a store lacks the last file that its head counts.
+var ErrTruncated = errors.New("the archive was truncated")
 
 // Options are those of a reader.
 type Options struct {
@@ -43,6 +48,8 @@ type Archive struct {
 	// last describes file fileCount-1, and lastHash is the hash of its first line. Both are zero without a file.
 	last     File
 	lastHash network.Hash
+	// isEncrypted is set if the head or the last file is.
+	isEncrypted bool
 }
 
 // Open checks the head and the last file of the archive of the market that chain selects.
@@ -51,7 +58,13 @@ func Open(ctx context.Context, store Store, chain *network.Chain, options Option
 	data, _, err := store.ReadRange(ctx, headName, 0, maxHeadSize)
 	switch {
 	case options.IgnoresHead || errors.Is(err, fs.ErrNotExist):
-		err = a.loadWithoutHead(ctx, options.IgnoresHead)
+		hasHead := err == nil
+		if err = a.loadWithoutHead(ctx, options.IgnoresHead); errors.Is(err, ErrEmpty) && hasHead {
+			// Without a file, only the head says where the archive starts.
+			if err = a.loadHead(ctx, data); errors.Is(err, ErrTruncated) {
+				err = nil
+			}
+		}
 	case err == nil:
 		err = a.loadHead(ctx, data)
 	}
@@ -67,10 +80,8 @@ func Open(ctx context.Context, store Store, chain *network.Chain, options Option
 func (a *Archive) loadHead(ctx context.Context, data []byte) error {
 	var stated head
 	line, err := parseLine(headDomain, data, &stated)
-	for _, change := range stated.RosterChanges {
-		if err == nil && change.Roster.Version > a.chain.GetLatestRoster().Version {
-			a.chain, err = a.chain.Extend(change)
-		}
+	if err == nil {
+		err = a.extendChain(stated.RosterChanges)
 	}
 	if err == nil {
 		err = a.chain.CheckMarket()
@@ -79,7 +90,14 @@ func (a *Archive) loadHead(ctx context.Context, data []byte) error {
 		err = stated.checkSupported(a.chain)
 	}
 	if err == nil {
-		a.origin, a.signers = stated.origin, newSignerChecker(a.chain)
+		a.origin, a.isEncrypted = stated.origin, stated.IsEncrypted
+		err = a.signers.checkSigner(line)
+	}
+	if errors.Is(err, credential.ErrUnknownIssuer) && stated.FileCount > 0 {
+		// Earlier versions could write a head without the rosters.
+		if rosterErr := a.loadRostersOfFile(ctx, stated.FileCount-1); rosterErr != nil {
+			return fmt.Errorf("%s: %w; read the rosters of %w", headName, err, rosterErr)
+		}
 		err = a.signers.checkSigner(line)
 	}
 	if err != nil {
@@ -88,41 +106,87 @@ func (a *Archive) loadHead(ctx context.Context, data []byte) error {
 		return nil
 	}
 	if err = a.loadLastFile(ctx, stated.FileCount-1); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the archive was truncated: %s counts %d files, but %w", headName, stated.FileCount, err)
+		return fmt.Errorf("%w: %s counts %d files, but %w", ErrTruncated, headName, stated.FileCount, err)
 	} else if err == nil && a.lastHash != stated.LastFile {
 		return fmt.Errorf("file %s is not the one that %s names", a.last.GetName(), headName)
 	}
 	return err
 }
 
+// extendChain verifies the changes that the archive's chain lacks, and accepts their root keys as signers.
+func (a *Archive) extendChain(changes []network.RosterChange) error {
+	for _, change := range changes {
+		if change.Roster.Version > a.chain.GetLatestRoster().Version {
+			extended, err := a.chain.Extend(change)
+			if err != nil {
+				return err
+			}
+			a.chain = extended
+		}
+	}
+	a.signers = newSignerChecker(a.chain)
+	return nil
+}
+
+// loadRostersOfFile takes the rosters from the evidence of a file's last round. Each proves itself, whoever has signed the file.
+func (a *Archive) loadRostersOfFile(ctx context.Context, sequence uint64) (err error) {
+	file, err := a.openFileSignedBy(ctx, sequence, func(signedLine) error { return nil })
+	if err != nil {
+		return err
+	}
+	defer annotateError(&err, sequence)
+	body, err := file.openBody(a.identities)
+	if err != nil {
+		return err
+	}
+	entries, err := file.decodeEntries(body)
+	if err != nil {
+		return err
+	}
+	for _, next := range slices.Backward(entries) {
+		if next.Kind == kindRound {
+			var header struct {
+				Export struct{ Schedule proof.ScheduleRecords } `json:"round_export"`
+			}
+			if err := next.decodeFirstLine(&header); err != nil {
+				return err
+			}
+			return a.extendChain(header.Export.Schedule.RosterChanges)
+		}
+	}
+	return nil
+}
+
 func (a *Archive) loadWithoutHead(ctx context.Context, isAllowed bool) error {
-	count, err := a.countListedFiles(ctx)
+	sequences, err := a.listFiles(ctx)
 	switch {
 	case err != nil:
 		return err
-	case count == 0:
+	case len(sequences) == 0:
 		return ErrEmpty
 	case !isAllowed:
 		return ErrNoHead
 	}
 	a.signers = newSignerChecker(a.chain)
-	return a.loadLastFile(ctx, count-1)
+	return a.loadLastFile(ctx, slices.Max(sequences))
 }
 
-// countListedFiles returns the highest sequence in the store plus 1.
-func (a *Archive) countListedFiles(ctx context.Context) (count uint64, _ error) {
+// listFiles returns the sequences in the store, in ascending order.
+func (a *Archive) listFiles(ctx context.Context) (sequences []uint64, _ error) {
 	err := a.store.ListNames(ctx, func(name string) {
 		if sequence, isFile := parseFileName(name); isFile {
-			count = max(count, sequence+1)
+			sequences = append(sequences, sequence)
 		}
 	})
-	return count, err
+	slices.Sort(sequences)
+	return slices.Compact(sequences), err
 }
 
 func (a *Archive) loadLastFile(ctx context.Context, sequence uint64) error {
 	file, err := a.openFile(ctx, sequence)
 	if err == nil {
 		a.origin, a.fileCount, a.last, a.lastHash = file.origin, sequence+1, file.File, file.hash
+		a.isEncrypted = a.isEncrypted || file.IsEncrypted
 	}
 	return err
 }

@@ -210,9 +210,15 @@ func TestOnlyTheExchangeSignsAnArchive(t *testing.T) {
 		requireValue(client.IssueCredential(f.Genesis, f.ExchangeKey, "other", time.Hour, client.ScopeManageTraders)),
 	} {
 		store := f.store.cloneStore()
-		f.options.GetCredential = func() client.Credential { return credential }
+		options := f.options
+		options.GetCredential = func() client.Credential { return credential }
+		_, err := Create(t.Context(), store, startRound, options)
+		require.ErrorContains(t, err, "cannot sign")
 		f.writeArchive(store, entries...)
-		_, err := f.openArchive(store)
+		var stated head
+		requireValue(parseLine(headDomain, store.objects[headName], &stated))
+		store.objects[headName] = requireValue(signLine(headDomain, stated, credential))
+		_, err = f.openArchive(store)
 		require.ErrorContains(t, err, headName)
 	}
 }

@@ -42,6 +42,13 @@ type entry struct {
 	auction *proof.Auction
 }
 
+func (e *entry) decodeFirstLine(value any) error {
+	if len(e.Lines) == 0 {
+		return fmt.Errorf("the %s entry of round %d has no evidence", e.Kind, e.Round)
+	}
+	return json.Unmarshal(e.Lines[0].Object, value)
+}
+
 // evidenceLine is a line of an export that is no bid.
 type evidenceLine struct {
 	// BidIndex is the number of bids before it.

@@ -54,7 +54,11 @@ func (r *objectReader) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // openFile accepts a file of any origin while the archive has none.
-func (a *Archive) openFile(ctx context.Context, sequence uint64) (_ *storedFile, err error) {
+func (a *Archive) openFile(ctx context.Context, sequence uint64) (*storedFile, error) {
+	return a.openFileSignedBy(ctx, sequence, a.signers.checkSigner)
+}
+
+func (a *Archive) openFileSignedBy(ctx context.Context, sequence uint64, checkSigner func(signedLine) error) (_ *storedFile, err error) {
 	defer annotateError(&err, sequence)
 	reader := &objectReader{readRange: func(offset, size int64) ([]byte, int64, error) {
 		return a.store.ReadRange(ctx, formatFileName(sequence), offset, size)
@@ -85,7 +89,7 @@ func (a *Archive) openFile(ctx context.Context, sequence uint64) (_ *storedFile,
 	if err := file.checkSupported(a.chain); err != nil {
 		return nil, err
 	}
-	return file, a.signers.checkSigner(line)
+	return file, checkSigner(line)
 }
 
 func annotateError(err *error, sequence uint64) {

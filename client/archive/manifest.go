@@ -98,6 +98,8 @@ type head struct {
 	origin
 	FileCount uint64       `json:"file_count"`
 	LastFile  network.Hash `json:"last_file"`
+	// IsEncrypted is set once a writer has had a recipient, even before its first file.
+	IsEncrypted bool `json:"encrypted,omitzero"`
 	// RosterChanges show the exchange's root keys to a reader that has only the network file.
 	RosterChanges []network.RosterChange `json:"roster_changes,omitempty"`
 }
@@ -158,14 +160,15 @@ func (c *signerChecker) checkSigner(line signedLine) error {
 	if holder, _ := c.grants.Load(line.Grant); holder == line.Signer || (line.Grant == "" && slices.Contains(c.roots, line.Signer)) {
 		return nil
 	}
-	if line.Grant != "" {
-		grant, err := credential.VerifyPastGrant(line.Grant, c.roots, c.marketID)
-		if err != nil {
-			return err
-		} else if network.Identity(grant.ID) == line.Signer && grant.Allows(client.ScopeReadBids) {
-			c.grants.Store(line.Grant, line.Signer)
-			return nil
-		}
+	if line.Grant == "" {
+		return fmt.Errorf("signer %s is %w", line.Signer, credential.ErrUnknownIssuer)
+	}
+	grant, err := credential.VerifyPastGrant(line.Grant, c.roots, c.marketID)
+	if err != nil {
+		return err
+	} else if network.Identity(grant.ID) == line.Signer && grant.Allows(client.ScopeReadBids) {
+		c.grants.Store(line.Grant, line.Signer)
+		return nil
 	}
 	return fmt.Errorf("signer %s is neither a root key of the exchange nor its credential with the scope %s", line.Signer, client.ScopeReadBids)
 }

@@ -50,10 +50,10 @@ type directoryStore string
 
 const filePermissions = 0o600
 
-// preparePath creates the directories of name.
+// preparePath creates the directory of name, but not the root, whose absence may be that of its volume.
 func (d directoryStore) preparePath(name string, data []byte) (path string, write func(io.Writer) error, err error) {
 	path = filepath.Join(string(d), name)
-	if err = outputfile.CreateDirectory(string(d)); err == nil {
+	if _, err = os.Stat(string(d)); err == nil {
 		err = outputfile.CreateDirectory(filepath.Dir(path))
 	}
 	return path, func(output io.Writer) error {
@@ -63,11 +63,16 @@ func (d directoryStore) preparePath(name string, data []byte) (path string, writ
 }
 
 func (d directoryStore) Create(ctx context.Context, name string, data []byte) error {
+	if name == headName { // It starts an archive.
+		if err := outputfile.CreateDirectory(string(d)); err != nil {
+			return err
+		}
+	}
 	path, write, err := d.preparePath(name, data)
 	if err != nil {
 		return err
 	}
-	return outputfile.Save(ctx, path, filePermissions, write, func(_, _ io.Reader) (bool, error) { return false, fs.ErrExist })
+	return outputfile.Create(ctx, path, filePermissions, write)
 }
 
 func (d directoryStore) Replace(_ context.Context, name string, data []byte) error {

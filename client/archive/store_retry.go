@@ -18,7 +18,17 @@ type retryingStore struct {
 
 // NewRetryingStore returns a store that repeats each failed call of store until its context ends. onRetry may be nil.
 // So Create can fail with fs.ErrExist because of its own unanswered attempt, and ListNames can visit a name twice.
-func NewRetryingStore(store Store, onRetry func(error)) Store { return retryingStore{store, onRetry} }
+func NewRetryingStore(store Store, onRetry func(error)) Store {
+	return newRetryingStore(store, onRetry)
+}
+
+// newRetryingStore replaces the retries that store already has, so that the result's field store fails at once.
+func newRetryingStore(store Store, onRetry func(error)) retryingStore {
+	if retrying, isRetrying := store.(retryingStore); isRetrying {
+		store = retrying.store
+	}
+	return retryingStore{store, onRetry}
+}
 
 // retryCall takes an error that matches answer for a result.
 func (s retryingStore) retryCall(ctx context.Context, answer error, call func() error) error {

@@ -80,7 +80,10 @@ func (b *bucketStore) putObject(ctx context.Context, name string, data []byte, o
 	defer cancel()
 	// A bucket with Object Lock requires the checksum. One request leaves no parts behind after a crash.
 	options.SendContentMd5, options.DisableMultipart = true, true
-	_, err := b.core.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	info, err := b.core.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	if err == nil && info.ETag == "" {
+		err = errors.New("the response has no ETag, so it is a proxy's and not the S3 server's")
+	}
 	return b.convertError(name, err)
 }
 
@@ -108,8 +111,10 @@ func (b *bucketStore) ReadRange(ctx context.Context, name string, offset, size i
 		return nil, 0, b.convertError(name, err)
 	}
 	defer body.Close()
-	data, objectSize := make([]byte, max(min(info.Size, size), 0)), info.Size
-	_, err = io.ReadFull(body, data)
+	// The size of a chunked response is -1.
+	buffer := bytes.NewBuffer(make([]byte, 0, max(min(info.Size, size), 0)+bytes.MinRead))
+	_, err = buffer.ReadFrom(io.LimitReader(body, size))
+	data, objectSize := buffer.Bytes(), max(info.Size, int64(buffer.Len()))
 	if _, total, isPartial := strings.Cut(header.Get("Content-Range"), "/"); isPartial && err == nil {
 		objectSize, err = strconv.ParseInt(total, 10, 64)
 	} else if offset > 0 && err == nil {

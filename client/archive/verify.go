@@ -51,7 +51,7 @@ type Report struct {
 func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Report, _ error) {
 	first, end, err := a.findFiles(ctx, options.Rounds)
 	if err == nil {
-		err = a.checkNoLaterFile(ctx)
+		_, err = a.checkNoLaterFile(ctx)
 	}
 	var previousHash network.Hash
 	expectedRound := a.origin.StartRound
@@ -94,15 +94,15 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 	return report, err
 }
 
-// checkNoLaterFile finds a gap behind an old head. A running writer adds files, but leaves no gap.
-func (a *Archive) checkNoLaterFile(ctx context.Context) error {
-	count, err := a.countListedFiles(ctx)
-	for sequence := a.fileCount; sequence < count && err == nil; sequence++ {
+// checkNoLaterFile finds a gap behind an old head, and returns the result of listFiles. A running writer adds files, but leaves no gap.
+func (a *Archive) checkNoLaterFile(ctx context.Context) ([]uint64, error) {
+	sequences, err := a.listFiles(ctx)
+	for sequence := a.fileCount; err == nil && len(sequences) > 0 && sequence <= sequences[len(sequences)-1]; sequence++ {
 		if _, err = a.openFile(ctx, sequence); errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("the archive has a gap before file %s: %w", formatFileName(count-1), err)
+			return nil, fmt.Errorf("the archive has a gap before file %s: %w", formatFileName(sequences[len(sequences)-1]), err)
 		}
 	}
-	return err
+	return sequences, err
 }
 
 func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids bool, unanchoredCount *atomic.Uint64) (_ *storedFile, err error) {

@@ -1,19 +1,18 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
+	"sync"
 	"time"
 
 	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -32,6 +31,8 @@ const (
 	// pendingRoundCount rounds wait for their proofs at once, unless their bids exceed maxPendingBytes.
 	pendingRoundCount = 32
 	maxPendingBytes   = 128 << 20
+	// After maxStallDuration without a round, the unfinished file is stored. The gateways may have lost its bids.
+	maxStallDuration = 30 * time.Second
 )
 
 // WriterOptions configure a Writer. GetCredential and GetChain are required.
@@ -44,7 +45,8 @@ type WriterOptions struct {
 	Recipients []age.Recipient
 	// FileDuration is the longest time of rounds in one file.
 	FileDuration time.Duration
-	// OnStored is called once a file is durable. OnRetry is called, maybe concurrently, when the store has failed.
+	// OnStored is called once a file is durable, and was read back together with the one before it.
+	// OnRetry is called, maybe concurrently, when the store has failed.
 	OnStored func(File)
 	OnRetry  func(error)
 
@@ -56,6 +58,11 @@ type WriterOptions struct {
 type Writer struct {
 	archive Archive
 	options WriterOptions
+	// store is that of archive.
+	store retryingStore
+	// headVersion is the latest roster version in the stored head.
+	headVersion uint64
+	missing     []MissingFiles
 	// At most one of these is set. An encoded file stays until it is stored, so that a retry sends the same bytes.
 	builder *fileBuilder
 	encoded *encodedFile
@@ -65,33 +72,64 @@ type Writer struct {
 // store that cannot be written gives an error.
 func Create(ctx context.Context, store Store, first network.Round, options WriterOptions) (*Writer, error) {
 	chain := options.GetChain()
-	w := &Writer{archive: Archive{store: NewRetryingStore(store, options.OnRetry), chain: chain}, options: options}
-	w.archive.origin = origin{FormatVersion: formatVersion, MarketID: chain.MarketID, StartRound: first, FanOut: cmp.Or(options.fanOut, maxFanOut)}
-	_, _ = rand.Read(w.archive.origin.ArchiveID[:]) // It never fails.
-	if err := w.checkRecipients(); err != nil {
+	created := Archive{store: store, chain: chain}
+	created.origin = origin{FormatVersion: formatVersion, MarketID: chain.MarketID, StartRound: first, FanOut: cmp.Or(options.fanOut, maxFanOut)}
+	_, _ = rand.Read(created.origin.ArchiveID[:]) // It never fails.
+	w, err := created.prepareWriter(options)
+	if err != nil {
 		return nil, err
 	}
-	return w, w.writeHead(ctx, store.Create)
+	return w, w.writeHead(ctx, w.store.store.Create, 0, network.Hash{})
 }
 
 // NewWriter continues a, and brings its head up to date.
 func (a *Archive) NewWriter(ctx context.Context, options WriterOptions) (*Writer, error) {
-	w := &Writer{archive: *a, options: options}
-	w.archive.store = NewRetryingStore(a.store, options.OnRetry)
-	if err := cmp.Or(w.checkRecipients(), w.archive.checkNoLaterFile(ctx)); err != nil {
+	w, err := a.prepareWriter(options)
+	if err != nil {
 		return nil, err
 	}
-	return w, w.writeHead(ctx, w.archive.store.Replace)
+	sequences, err := w.archive.checkNoLaterFile(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w.missing = w.archive.findMissingFiles(ctx, sequences)
+	return w, w.writeHead(ctx, w.store.Replace, a.fileCount, a.lastHash)
+}
+
+// CheckWriterOptions returns the error with which NewWriter would refuse options. A standby calls it when it starts.
+func (a *Archive) CheckWriterOptions(options WriterOptions) error {
+	_, err := a.prepareWriter(options)
+	return err
+}
+
+func (a *Archive) prepareWriter(options WriterOptions) (*Writer, error) {
+	w := &Writer{archive: *a, options: options, store: newRetryingStore(a.store, options.OnRetry)}
+	w.archive.store = w.store
+	_, err := w.getSigner()
+	return w, cmp.Or(err, w.checkRecipients())
 }
 
 func (w *Writer) checkRecipients() error {
 	if len(w.options.Recipients) > 0 {
 		_, err := age.Encrypt(io.Discard, w.options.Recipients...) // Some kinds of recipients cannot be mixed.
 		return err
-	} else if w.archive.last.IsEncrypted {
+	} else if w.archive.isEncrypted {
 		return errors.New("the archive is encrypted, but no recipient was given for its next files")
 	}
 	return nil
+}
+
+// getSigner returns the current credential, if a reader accepts it with the archive's chain. That chain only grows, whatever GetChain returns.
+func (w *Writer) getSigner() (client.Credential, error) {
+	signer := w.options.GetCredential()
+	err := w.archive.extendChain(w.options.GetChain().GetChangesAfter(0))
+	if err == nil {
+		err = w.archive.signers.checkSigner(signedLine{Signer: network.GetIdentity(signer.Key), Grant: signer.SignedGrant})
+	}
+	if err != nil {
+		return signer, fmt.Errorf("the key cannot sign the archive: %w", err)
+	}
+	return signer, nil
 }
 
 // GetNextRound returns the first round that is in no stored file.
@@ -100,13 +138,22 @@ func (w *Writer) GetNextRound() network.Round {
 	return next
 }
 
-func (w *Writer) writeHead(ctx context.Context, write func(context.Context, string, []byte) error) error {
-	a := &w.archive
-	line, err := signLine(headDomain, head{a.origin, a.fileCount, a.lastHash, w.options.GetChain().GetChangesAfter(0)}, w.options.GetCredential())
+func (w *Writer) writeHead(ctx context.Context, write func(context.Context, string, []byte) error, fileCount uint64, lastHash network.Hash) error {
+	signer, err := w.getSigner()
 	if err != nil {
 		return err
 	}
-	return write(ctx, headName, line)
+	chain := w.archive.chain
+	line, err := signLine(headDomain, head{
+		origin: w.archive.origin, FileCount: fileCount, LastFile: lastHash, IsEncrypted: len(w.options.Recipients) > 0, RosterChanges: chain.GetChangesAfter(0),
+	}, signer)
+	if err == nil {
+		err = write(ctx, headName, line)
+	}
+	if err == nil {
+		w.headVersion = chain.GetLatestRoster().Version
+	}
+	return err
 }
 
 // Opener opens bids as a *client.Exchange does.
@@ -117,7 +164,40 @@ type Opener interface {
 
 // WriteRounds archives the rounds from GetNextRound on, and the auctions that end at them, until their sequence ends or fails.
 // It waits for their proofs through connection, and through any failure of the store. Call it once, and then Flush.
+// After ErrSetBack, open the archive again.
 func (w *Writer) WriteRounds(ctx context.Context, connection *client.Client, opener Opener) error {
+	stallTimeout := min(cmp.Or(w.options.FileDuration, DefaultFileDuration), maxStallDuration) + w.archive.chain.Genesis.GetPeriod()
+	stalled, isDone := time.NewTimer(stallTimeout), make(chan struct{})
+	stalled.Stop() // The first round starts it.
+	var mutex sync.Mutex
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() (err error) {
+		for err == nil {
+			select {
+			case <-isDone:
+				return nil
+			case <-stalled.C:
+				mutex.Lock()
+				err = w.Flush(ctx)
+				mutex.Unlock()
+			}
+		}
+		return err
+	})
+	tasks.Go(func() error {
+		defer close(isDone)
+		return w.exportRounds(ctx, connection, opener, func(added roundEntries) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			stalled.Stop()
+			defer stalled.Reset(stallTimeout)
+			return w.addRound(ctx, added)
+		})
+	})
+	return tasks.Wait()
+}
+
+func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, opener Opener, addRound func(roundEntries) error) error {
 	first, budget := w.GetNextRound(), semaphore.NewWeighted(maxPendingBytes)
 	auctions, err := newAuctionTracker(ctx, &w.archive, connection)
 	if err != nil {
@@ -157,7 +237,7 @@ func (w *Writer) WriteRounds(ctx context.Context, connection *client.Client, ope
 		return nil
 	}, func(pending pendingRound) error {
 		defer budget.Release(pending.byteCount)
-		return w.addRound(ctx, pending.roundEntries)
+		return addRound(pending.roundEntries)
 	})
 }
 
@@ -185,39 +265,4 @@ func (w *Writer) addRound(ctx context.Context, added roundEntries) error {
 		return nil
 	}
 	return w.Flush(ctx)
-}
-
-// Flush stores the rounds that are only in memory, if there are any. It waits for the store until ctx ends, and fails if
-// another writer has stored that file. It can be repeated after any error.
-func (w *Writer) Flush(ctx context.Context) (err error) {
-	if w.builder == nil && w.encoded == nil {
-		return nil
-	}
-	a := &w.archive
-	if w.encoded == nil {
-		a.signers = newSignerChecker(w.options.GetChain())
-		if w.encoded, err = w.builder.encodeFile(ctx, a, w.options.Recipients, w.options.GetCredential()); err != nil {
-			return err
-		}
-		w.builder = nil
-	}
-	file := w.encoded
-	if err = a.store.Create(ctx, file.GetName(), file.data); errors.Is(err, fs.ErrExist) {
-		// An earlier attempt may have succeeded without an answer.
-		var stored []byte
-		if stored, _, err = a.store.ReadRange(ctx, file.GetName(), 0, int64(len(file.firstLine))); err == nil && !bytes.Equal(stored, file.firstLine) {
-			err = fmt.Errorf("another process writes to this store: %s: %w", file.GetName(), fs.ErrExist)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	a.fileCount, a.last, a.lastHash = file.Sequence+1, file.File, sha256.Sum256(file.firstLine)
-	if err := w.writeHead(ctx, a.store.Replace); err != nil {
-		return err
-	}
-	if w.encoded = nil; w.options.OnStored != nil {
-		w.options.OnStored(file.File)
-	}
-	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client/archive"
 	"github.com/tuvalo-exchange/tuvalo/client/evidence"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -35,7 +36,9 @@ func (f *storeFlags) addFlags(command *cobra.Command) {
 
 func (f *storeFlags) openArchive(ctx context.Context, store archive.Store, chain *network.Chain, identities []age.Identity) (*archive.Archive, error) {
 	opened, err := archive.Open(ctx, store, chain, archive.Options{Identities: identities, IgnoresHead: f.ignoresHead})
-	if errors.Is(err, archive.ErrNoHead) {
+	if errors.Is(err, credential.ErrUnknownIssuer) {
+		err = fmt.Errorf(`%w; if the root key was replaced, give --rosters, or start "archive run", which adds the rosters to the head`, err)
+	} else if errors.Is(err, archive.ErrNoHead) || errors.Is(err, archive.ErrTruncated) {
 		err = fmt.Errorf("%w; restore it, or give --ignore-head", err)
 	}
 	if err != nil {

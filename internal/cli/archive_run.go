@@ -9,17 +9,22 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/client/archive"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // lastFileTimeout bounds the write of the unfinished file at an exit. The next run repeats its rounds if that fails.
 const lastFileTimeout = 30 * time.Second
+
+// reopenInterval separates two attempts to open a store that is empty or was set back.
+const reopenInterval = time.Second
 
 // archiveRun is one run of "archive run".
 type archiveRun struct {
@@ -31,6 +36,8 @@ type archiveRun struct {
 
 	store   archive.Store
 	options archive.WriterOptions
+	// hasArchive is set once the store has had one. From then on, an empty store is an outage.
+	hasArchive bool
 }
 
 func newArchiveRunCommand() *cobra.Command {
@@ -72,13 +79,19 @@ func (r *archiveRun) parseFlags(s *session) (err error) {
 	return errors.Join(err, network.CheckNewConsumerName(r.consumerName))
 }
 
-// openExisting returns nil if the store is empty.
+// openExisting returns nil if the store has always been empty.
 func (r *archiveRun) openExisting(store archive.Store) (*archive.Archive, error) {
-	existing, err := r.openArchive(r.ctx, store, r.client.GetChain(), nil)
-	if errors.Is(err, archive.ErrEmpty) {
-		return nil, nil
+	for {
+		existing, err := r.openArchive(r.ctx, store, r.client.GetChain(), nil)
+		if !errors.Is(err, archive.ErrEmpty) {
+			r.hasArchive = true
+			return existing, err
+		} else if !r.hasArchive {
+			return nil, nil
+		} else if r.options.OnRetry(err); !wakeup.Sleep(r.ctx, reopenInterval) {
+			return nil, context.Cause(r.ctx)
+		}
 	}
-	return existing, err
 }
 
 func (r *archiveRun) run() error {
@@ -86,29 +99,54 @@ func (r *archiveRun) run() error {
 	if err != nil {
 		return err
 	}
+	// The rosters name the root keys, whose credentials have signed the archive.
+	err = r.waitForNetwork(func(ctx context.Context) error {
+		_, err := r.client.UpdateChain(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	warnings := rate.Sometimes{Interval: outageNoteInterval}
+	r.options.OnRetry = func(err error) { warnings.Do(func() { printNote(r.command, "warning: retrying the store: %v", err) }) }
 	r.options.GetCredential, r.options.GetChain = service.getCredential, r.client.GetChain
 	start, err := r.registerConsumer(service)
 	if err != nil {
 		return err
 	}
 	return r.holdConsumer(service, r.consumerName, func(ctx context.Context, lease *client.ConsumerLease) error {
-		warnings := rate.Sometimes{Interval: outageNoteInterval}
-		r.options.OnRetry = func(err error) { warnings.Do(func() { printNote(r.command, "warning: retrying the store: %v", err) }) }
-		r.options.OnStored = func(file archive.File) {
-			lease.Advance(file.LastRound + 1)
-			// The archive matters more than a reader of the progress.
-			_ = printResult(r.command, file, "%s  rounds %d to %d  %d auctions  %d bids", file.GetName(), file.FirstRound, file.LastRound, file.AuctionCount, file.BidCount)
-			if len(file.IncompleteRounds) > 0 {
-				printNote(r.command, "warning: %d of these rounds may lack acknowledged bids, after a recovery of the gateways", len(file.IncompleteRounds))
+		// The head of a store that was set back may count files that it lacks.
+		for ; ; r.ignoresHead = true {
+			err := r.continueArchive(ctx, service, lease, start)
+			if !errors.Is(err, archive.ErrSetBack) {
+				return err
+			} else if printNote(r.command, "warning: %v", err); r.ctx.Err() != nil || !wakeup.Sleep(ctx, reopenInterval) {
+				return err
 			}
 		}
-		writer, err := r.openWriter(lease.GetNextRound(), start)
-		if err != nil {
-			return err
-		}
-		lease.Advance(writer.GetNextRound())
-		return r.writeRounds(ctx, service, writer)
 	})
+}
+
+// continueArchive writes from where the store ends, which may be before the consumer's position.
+func (r *archiveRun) continueArchive(ctx context.Context, service *serviceExchange, lease *client.ConsumerLease, start network.Round) error {
+	refill := newArchiveRefill(r, service, lease.GetNextRound())
+	r.options.OnStored = func(file archive.File) {
+		lease.Advance(file.LastRound + 1)
+		refill.releaseRounds(file.LastRound + 1)
+		// The archive matters more than a reader of the progress.
+		_ = printResult(r.command, file, "%s  rounds %d to %d  %d auctions  %d bids", file.GetName(), file.FirstRound, file.LastRound, file.AuctionCount, file.BidCount)
+		if len(file.IncompleteRounds) > 0 {
+			printNote(r.command, "warning: %d of these rounds may lack acknowledged bids, after a recovery of the gateways", len(file.IncompleteRounds))
+		}
+	}
+	writer, err := r.openWriter(lease.GetNextRound(), start)
+	if err != nil {
+		return err
+	} else if err := refill.holdRounds(writer); err != nil {
+		return err
+	}
+	lease.Advance(writer.GetNextRound())
+	return r.writeRounds(ctx, service, writer)
 }
 
 // registerConsumer returns the round at which an empty store may start an archive.
@@ -117,6 +155,9 @@ func (r *archiveRun) registerConsumer(service *serviceExchange) (start network.R
 	if err != nil {
 		return 0, err
 	} else if existing != nil {
+		if err := existing.CheckWriterOptions(r.options); err != nil {
+			return 0, err
+		}
 		_, start = existing.GetRounds()
 	} else if r.from != "" {
 		selector, _ := parseRoundSelector(r.from) // parseFlags has checked it.
@@ -144,30 +185,40 @@ func (r *archiveRun) openWriter(position, start network.Round) (*archive.Writer,
 		return nil, fmt.Errorf("the store is empty, but consumer %s exists at round %d; check --store, or start a new archive with --from %[2]d or another --consumer",
 			r.consumerName, position)
 	case existing == nil:
+		r.hasArchive = true
 		return archive.Create(r.ctx, r.store, start, r.options)
-	}
-	if _, next := existing.GetRounds(); next < position {
-		return nil, fmt.Errorf("the archive ends before round %d, but consumer %s has passed round %d, so files are lost or another store uses that consumer; "+
-			"to archive those rounds again, give another --consumer", next, r.consumerName, position-1)
 	}
 	return existing.NewWriter(r.ctx, r.options)
 }
 
-// writeRounds stores the unfinished file also after an interrupt or a failure, unless leaseContext has ended.
+// writeRounds stores the unfinished file also after an interrupt or a failure, unless another process has taken over.
+// That file may have the only copy of its bids, because a recovery of the gateways also ends the credential.
 func (r *archiveRun) writeRounds(leaseContext context.Context, service *serviceExchange, writer *archive.Writer) error {
-	ctx, cancel := context.WithCancel(leaseContext)
+	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	defer context.AfterFunc(r.ctx, cancel)()
+	flushContext, cancelFlush := context.WithCancel(context.WithoutCancel(r.ctx))
+	defer cancelFlush()
+	defer context.AfterFunc(leaseContext, func() {
+		switch cause := context.Cause(leaseContext); {
+		case errors.Is(cause, client.ErrLeaseLost):
+			cancelFlush()
+		case connect.CodeOf(cause) == connect.CodeUnauthenticated:
+			// The next opening is refused too, which ends WriteRounds after the rounds that only wait for their proofs.
+			wakeup.Sleep(ctx, lastFileTimeout)
+		}
+		cancel()
+	})()
 	err := writer.WriteRounds(ctx, r.client, archiveOpener{service, r.isLast})
-	if leaseContext.Err() != nil {
+	if flushContext.Err() != nil {
 		return err
 	}
-	ctx, cancelFlush := withTimeout(leaseContext, lastFileTimeout)
-	defer cancelFlush()
-	if flushErr := writer.Flush(ctx); err == nil {
-		return flushErr
+	timeoutContext, cancelTimeout := withTimeout(flushContext, lastFileTimeout)
+	defer cancelTimeout()
+	flushErr := writer.Flush(timeoutContext)
+	if flushErr != nil && (err != nil || r.ctx.Err() != nil) && !errors.Is(flushErr, archive.ErrSetBack) {
+		printNote(r.command, "warning: the rounds from %d on are not stored, and the next run repeats them: %v", writer.GetNextRound(), flushErr)
 	}
-	return err
+	return cmp.Or(err, flushErr)
 }
 
 // archiveOpener implements archive.Opener with renewals of the credential, and with --count.

@@ -2,6 +2,7 @@
 package outputfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,6 +36,26 @@ type DecideFunc func(saved, fresh io.Reader) (replaces bool, err error)
 // Replace writes a file whose previous contents have no value.
 func Replace(path string, permissions fs.FileMode, write func(io.Writer) error) error {
 	return writeFile(path, permissions, write, (*renameio.PendingFile).CloseAtomicallyReplace)
+}
+
+// Create writes a new file, and fails with fs.ErrExist if path exists. Unlike Save, it also excludes a writer on another machine,
+// because the file server decides about a hard link, whereas the lock of a directory is local to one mount.
+func Create(ctx context.Context, path string, permissions fs.FileMode, write func(io.Writer) error) error {
+	err := writeFile(path, permissions, write, func(fresh *renameio.PendingFile) error {
+		if err := fresh.Sync(); err != nil {
+			return err
+		}
+		return os.Link(fresh.Name(), path)
+	})
+	switch {
+	case errors.Is(err, fs.ErrExist):
+		// Its writer may have failed before this sync.
+		return cmp.Or(datadir.SyncDirectory(vfs.Default, filepath.Dir(path)), err)
+	case errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EPERM):
+		// The file system has no hard links.
+		return Save(ctx, path, permissions, write, func(_, _ io.Reader) (bool, error) { return false, fs.ErrExist })
+	}
+	return err
 }
 
 // Save writes a file. If path holds any bytes, decide chooses which contents stay, and its error becomes ErrConflict.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 )
 
@@ -62,4 +63,27 @@ func TestOnlyOneOfConcurrentWritersSucceeds(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, entries, 1)
 	}
+}
+
+// Another machine's mount does not see the lock, so it must neither be needed nor be what excludes a second writer.
+func TestCreateRefusesAnExistingFileWithoutTheLockOfItsDirectory(t *testing.T) {
+	directory := t.TempDir()
+	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	require.NoError(t, lock.Lock())
+	defer lock.Close()
+	path := filepath.Join(directory, "output")
+	createFile := func(text string) error {
+		return Create(t.Context(), path, 0o600, func(output io.Writer) error {
+			_, err := io.WriteString(output, text)
+			return err
+		})
+	}
+	require.NoError(t, createFile("first"))
+	require.ErrorIs(t, createFile("second"), os.ErrExist)
+	saved, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "first", string(saved))
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
 }

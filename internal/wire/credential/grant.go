@@ -132,13 +132,16 @@ func VerifyGrant(signed string, root network.Identity, marketID network.Hash, no
 	return verifyGrant(signed, root, formatGrantAudience(marketID), now)
 }
 
+// ErrUnknownIssuer means that a signature is forged, or that the verifier lacks the roster that names its root key.
+var ErrUnknownIssuer = errors.New("no known root key of the exchange")
+
 // VerifyPastGrant is VerifyGrant for a stored signature, which outlasts the expiry. Any of roots may be the issuer.
 func VerifyPastGrant(signed string, roots []network.Identity, marketID network.Hash) (Grant, error) {
 	claimed, err := ParseGrant(signed)
 	if err != nil {
 		return Grant{}, err
 	} else if !slices.Contains(roots, claimed.Issuer) {
-		return Grant{}, fmt.Errorf("the issuer %s of credential %q is no known root key of the exchange", claimed.Issuer, claimed.Name)
+		return Grant{}, fmt.Errorf("the issuer %s of credential %q is %w", claimed.Issuer, claimed.Name, ErrUnknownIssuer)
 	}
 	return VerifyGrant(signed, claimed.Issuer, marketID, claimed.IssuedAt)
 }

@@ -1,0 +1,162 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A file counts as stored only once the store has returned both it and the file before it. Neither a status nor the writer's
+// memory shows that: a proxy can acknowledge a write, and a volume can be unmounted or replaced by an older copy.
+
+// ErrSetBack means that the store no longer has the last file that a Writer has stored. Open the archive again, with
+// Options.IgnoresHead, and its writer archives the missing rounds again.
+var ErrSetBack = errors.New("the store was set back")
+
+// Flush stores the rounds that are only in memory, if there are any. It waits for the store until ctx ends, and fails if
+// another writer has stored that file, or with ErrSetBack. It can be repeated after any error.
+func (w *Writer) Flush(ctx context.Context) (err error) {
+	if w.builder == nil && w.encoded == nil {
+		return nil
+	}
+	a := &w.archive
+	if w.encoded == nil {
+		// The summaries need the earlier files, and a renewed credential may need a roster that GetChain does not have yet.
+		var signer client.Credential
+		err = w.repeatAttempt(ctx, func() (err error) {
+			signer, err = w.getSigner()
+			return errors.Join(err, w.checkLastFile(ctx))
+		})
+		if err == nil {
+			w.encoded, err = w.builder.encodeFile(ctx, a, w.options.Recipients, signer)
+		}
+		if err != nil {
+			return err
+		}
+		w.builder = nil
+	}
+	file, hash := w.encoded, sha256.Sum256(w.encoded.firstLine)
+	if err := w.repeatAttempt(ctx, func() error { return w.storeFile(ctx, file, hash) }); err != nil {
+		return err
+	}
+	a.fileCount, a.last, a.lastHash = file.Sequence+1, file.File, hash
+	if w.encoded = nil; w.options.OnStored != nil {
+		w.options.OnStored(file.File)
+	}
+	return nil
+}
+
+// errOtherWriter is final, unlike the fs.ErrExist of a writer's own unanswered attempt.
+var errOtherWriter = fmt.Errorf("another process writes to this store: %w", fs.ErrExist)
+
+// repeatAttempt repeats all steps of attempt, because the store may be another one after each failure.
+func (w *Writer) repeatAttempt(ctx context.Context, attempt func() error) (finalErr error) {
+	err := w.store.retryCall(ctx, nil, func() error {
+		err := attempt()
+		if errors.Is(err, ErrSetBack) || errors.Is(err, errOtherWriter) {
+			finalErr, err = err, nil
+		}
+		return err
+	})
+	return cmp.Or(err, finalErr)
+}
+
+func (w *Writer) storeFile(ctx context.Context, file *encodedFile, hash network.Hash) error {
+	a, store := &w.archive, w.store.store
+	err := w.checkLastFile(ctx)
+	if err == nil && a.chain.GetLatestRoster().Version > w.headVersion {
+		// A reader needs the rosters as soon as the file exists, to accept its signer.
+		err = w.writeHead(ctx, store.Replace, a.fileCount, a.lastHash)
+	}
+	if err == nil {
+		err = store.Create(ctx, file.GetName(), file.data)
+	}
+	// An earlier attempt may have succeeded without an answer.
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if stored, err := w.readFileOnce(ctx, file.Sequence); err != nil {
+		return fmt.Errorf("read back %w", err)
+	} else if stored.hash != hash {
+		return fmt.Errorf("%s: %w", file.GetName(), errOtherWriter)
+	} else if err := w.checkLastFile(ctx); err != nil {
+		return err
+	}
+	return w.writeHead(ctx, store.Replace, file.Sequence+1, hash)
+}
+
+// readFileOnce is openFile without retries.
+func (w *Writer) readFileOnce(ctx context.Context, sequence uint64) (*storedFile, error) {
+	reader := w.archive
+	reader.store = w.store.store
+	return reader.openFile(ctx, sequence)
+}
+
+// checkLastFile fails unless the store is at the state that the next file continues. Only a store that shows this archive's head
+// gives ErrSetBack. Any other may be a bare mount point or a proxy.
+func (w *Writer) checkLastFile(ctx context.Context) error {
+	a := &w.archive
+	var fileErr error
+	if a.fileCount > 0 {
+		var last *storedFile
+		if last, fileErr = w.readFileOnce(ctx, a.fileCount-1); fileErr == nil && last.hash == a.lastHash {
+			return nil
+		}
+	}
+	var stated head
+	data, _, err := w.store.store.ReadRange(ctx, headName, 0, maxHeadSize)
+	if err == nil {
+		_, err = parseLine(headDomain, data, &stated)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("it does not show the archive: %s: %w", headName, err)
+	case stated.origin != a.origin:
+		return fmt.Errorf("it has another archive, with ID %s instead of %s", stated.ArchiveID, a.origin.ArchiveID)
+	case a.fileCount == 0:
+		return nil
+	case fileErr == nil || errors.Is(fileErr, fs.ErrNotExist):
+		return fmt.Errorf("%w: it no longer has the file %s that was stored", ErrSetBack, a.last.GetName())
+	}
+	return fileErr
+}
+
+// MissingFiles are consecutive files that a store lacks, although it has later ones.
+type MissingFiles struct {
+	FirstSequence, LastSequence uint64
+	// Rounds has at least those of the files.
+	Rounds Range
+}
+
+// GetMissingFiles returns what the store lacked when the writer was created. Their successors cannot be written again.
+func (w *Writer) GetMissingFiles() []MissingFiles { return w.missing }
+
+// findMissingFiles takes the result of listFiles. A neighbor that cannot be read only widens the rounds.
+func (a *Archive) findMissingFiles(ctx context.Context, sequences []uint64) (missing []MissingFiles) {
+	reader := *a
+	reader.store = newRetryingStore(a.store, nil).store
+	first, next := a.GetRounds()
+	var expected uint64
+	for _, sequence := range sequences {
+		if sequence > expected && sequence < a.fileCount {
+			added := MissingFiles{expected, sequence - 1, Range{first, next}}
+			if expected > 0 {
+				if before, err := reader.openFile(ctx, expected-1); err == nil {
+					added.Rounds.First = before.LastRound + 1
+				}
+			}
+			if after, err := reader.openFile(ctx, sequence); err == nil {
+				added.Rounds.End = after.FirstRound
+			}
+			missing = append(missing, added)
+		}
+		expected = sequence + 1
+	}
+	return missing
+}

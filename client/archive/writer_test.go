@@ -1,0 +1,127 @@
+package archive
+
+import (
+	"context"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// droppingStore acknowledges dropCount writes of files without storing them, as a proxy with a maintenance page does.
+type droppingStore struct {
+	*memoryStore
+	dropCount int
+}
+
+func (s *droppingStore) Create(ctx context.Context, name string, data []byte) error {
+	if name != headName && s.dropCount > 0 {
+		s.dropCount--
+		return nil
+	}
+	return s.memoryStore.Create(ctx, name, data)
+}
+
+func TestWriterRepeatsAWriteThatTheStoreHasOnlyAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, false)
+		f.options.OnStored = func(file File) { require.Contains(t, f.store.objects, file.GetName()) }
+		f.writeArchive(&droppingStore{f.store, 3}, f.listEntries(4)...)
+		require.EqualValues(t, 12, requireValue(f.verifyStore(f.store, VerifyOptions{})).BidCount)
+	})
+}
+
+func TestWriterStoresNoFileBehindAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, false)
+		entries := f.listEntries(3)
+		writer := requireValue(Create(t.Context(), f.store, startRound, f.options))
+		replica := maps.Clone(f.store.objects)
+		for _, next := range entries {
+			require.NoError(t, writer.addRound(t.Context(), roundEntries{round: next}))
+		}
+		f.store.objects = map[string][]byte{}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		require.ErrorIs(t, writer.Flush(ctx), context.DeadlineExceeded, "an empty store is an outage")
+		require.Empty(t, f.store.objects)
+
+		f.store.objects = maps.Clone(replica)
+		require.ErrorIs(t, writer.Flush(t.Context()), ErrSetBack)
+		require.Equal(t, replica, f.store.objects)
+		reopened := requireValue(Open(t.Context(), f.store, f.Chain, Options{IgnoresHead: true}))
+		require.Equal(t, startRound, requireValue(reopened.NewWriter(t.Context(), f.options)).GetNextRound())
+	})
+}
+
+func TestDirectoryStoreCreatesItsRootOnlyForANewArchive(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "archive")
+	store := directoryStore(root)
+	require.Error(t, store.Create(t.Context(), formatFileName(0), []byte("first")))
+	require.Error(t, store.Replace(t.Context(), headName, []byte("head")))
+	require.NoDirExists(t, root)
+	require.NoError(t, store.Create(t.Context(), headName, []byte("head")))
+	require.NoError(t, store.Create(t.Context(), formatFileName(0), []byte("first")))
+	require.ErrorIs(t, store.Create(t.Context(), formatFileName(0), []byte("second")), fs.ErrExist)
+}
+
+// rotateRootKey makes the new root key the writer's credential.
+func (f *fixture) rotateRootKey() {
+	nextRoot := f.DeriveKey("next root")
+	f.EditRoster(func(next *network.Roster) { next.Exchange = network.GetIdentity(nextRoot) })
+	f.options.GetCredential = func() client.Credential { return client.Credential{Key: nextRoot} }
+}
+
+func TestWriterWithAnOutdatedChainKeepsTheRostersOfTheHead(t *testing.T) {
+	f := newFixture(t, true)
+	f.rotateRootKey()
+	f.writeArchive(f.store, f.listEntries(2)...)
+	f.options.GetChain = func() *network.Chain { return network.NewChain(f.Genesis) }
+	requireValue(requireValue(f.openArchive(f.store)).NewWriter(t.Context(), f.options))
+	_, err := Open(t.Context(), f.store, network.NewChain(f.Genesis), Options{})
+	require.NoError(t, err)
+
+	empty := newFixture(t, false).store
+	_, err = Create(t.Context(), empty, startRound, f.options)
+	require.ErrorContains(t, err, "root key")
+	require.Empty(t, empty.objects)
+}
+
+func TestArchiveOpensAfterACrashBeforeTheFirstHeadOfANewRootKey(t *testing.T) {
+	f := newFixture(t, true)
+	options := f.options
+	options.GetCredential = func() client.Credential { return f.options.GetCredential() }
+	writer := requireValue(Create(t.Context(), f.store, startRound, options))
+	f.rotateRootKey()
+	var states []*memoryStore
+	f.store.afterWrite = func() error {
+		states = append(states, f.store.cloneStore())
+		return nil
+	}
+	require.NoError(t, writer.addRound(t.Context(), roundEntries{round: f.exportEntry(startRound)}))
+	require.NoError(t, writer.Flush(t.Context()))
+	for _, state := range states {
+		_, err := Open(t.Context(), state, network.NewChain(f.Genesis), Options{})
+		require.NoError(t, err)
+	}
+}
+
+func TestArchiveWhoseHeadLacksTheRostersOpens(t *testing.T) {
+	f := newFixture(t, true)
+	f.rotateRootKey()
+	f.writeArchive(f.store, f.listEntries(2)...)
+	var stated head
+	requireValue(parseLine(headDomain, f.store.objects[headName], &stated))
+	stated.RosterChanges = nil
+	f.store.objects[headName] = requireValue(signLine(headDomain, stated, f.options.GetCredential()))
+	report, err := f.verifyStore(f.store, VerifyOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, 6, report.BidCount)
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/client/archive"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const refillSuffix = ".refill"
+
+// archiveRefill keeps the rounds that the archive's consumer has passed, but that the store has lost.
+// A consumer never moves back, so a second one holds them until they are archived again.
+type archiveRefill struct {
+	run     *archiveRun
+	service *serviceExchange
+	name    string
+	// position is that of the archive's consumer.
+	position network.Round
+	// isHolding is set until the second consumer is known to be absent. awaitsOperator keeps it for the whole run.
+	isHolding, awaitsOperator bool
+}
+
+func newArchiveRefill(run *archiveRun, service *serviceExchange, position network.Round) *archiveRefill {
+	name := run.consumerName[:min(len(run.consumerName), network.MaxConsumerNameSize-len(refillSuffix))] + refillSuffix
+	return &archiveRefill{run: run, service: service, name: name, position: position, isHolding: true}
+}
+
+// holdRounds fails if writer continues with a round that has expired.
+func (r *archiveRefill) holdRounds(writer *archive.Writer) error {
+	next, command := writer.GetNextRound(), r.run.command
+	var held client.Consumer
+	if next < r.position || len(writer.GetMissingFiles()) > 0 {
+		err := r.service.callWithRenewal(func(exchange *client.Exchange) (err error) {
+			held, err = exchange.AddConsumer(r.run.ctx, r.name, 0)
+			return err
+		})
+		if err != nil {
+			printNote(command, "warning: the rounds that the store lacks may expire: %v", err)
+		}
+	}
+	for _, missing := range writer.GetMissingFiles() {
+		advice := "restore them, because the gateways no longer have their rounds"
+		if missing.Rounds.First >= held.NextRound {
+			r.awaitsOperator, advice = true, fmt.Sprintf("restore them, or move all later files away and give --ignore-head, "+
+				"which archives their rounds again; then restart this command, which removes consumer %s", r.name)
+		} else if missing.Rounds.End > held.NextRound {
+			r.awaitsOperator, advice = true, fmt.Sprintf("restore them; the gateways have their rounds only from %d on, until consumer %s is removed", held.NextRound, r.name)
+		}
+		printNote(command, "warning: the store lacks files %d to %d, with rounds %d to %d; %s",
+			missing.FirstSequence, missing.LastSequence, missing.Rounds.First, missing.Rounds.End-1, advice)
+	}
+	if next < held.NextRound {
+		return fmt.Errorf("the store lacks rounds %d to %d, which consumer %s has passed, and those before %d have expired; restore the last files, "+
+			"or start a new archive with another --store and --consumer, and then remove the consumers %[3]s and %[5]s", next, r.position-1, r.run.consumerName, held.NextRound, r.name)
+	} else if next < r.position {
+		printNote(command, "warning: the store lacks rounds %d to %d, which consumer %s has passed, so files are lost or another store uses that consumer; archiving them again",
+			next, r.position-1, r.run.consumerName)
+	}
+	r.releaseRounds(next)
+	return nil
+}
+
+// releaseRounds removes the second consumer, which an earlier run may have added, once the store has all rounds before next.
+func (r *archiveRefill) releaseRounds(next network.Round) {
+	if !r.isHolding || r.awaitsOperator || next < r.position {
+		return
+	}
+	ctx, cancel := withTimeout(r.run.ctx, defaultTimeout)
+	defer cancel()
+	err := r.service.callWithRenewal(func(exchange *client.Exchange) error { return exchange.RemoveConsumer(ctx, r.name) })
+	if r.isHolding = err != nil && !errors.Is(err, client.ErrUnknownConsumer); r.isHolding && r.run.ctx.Err() == nil {
+		printNote(r.run.command, "warning: %v; repeating that after the next file", err)
+	}
+}
