@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // FindRoundDueAfter returns the first round of the network that became due after localTime, an earlier reading of the local clock.
@@ -19,29 +23,28 @@ func (c *Client) FindRoundDueAfter(ctx context.Context, localTime time.Time) (ne
 	return max(c.genesis.GetDueRound(networkTime)+1, first), nil
 }
 
-// FindRoundOpenedAfter is FindRoundDueAfter, but starts with the rounds that an outage had left overdue at localTime.
-// Only proofs record when a round opened, so it also waits for the default market's gateways.
+// FindRoundOpenedAfter is FindRoundDueAfter, but starts with the rounds that the market could not yet open at localTime, for example
+// in an outage. It waits for the market's gateways. Their log counts time in rounds, so the result may be a few rounds earlier.
 func (c *Client) FindRoundOpenedAfter(ctx context.Context, localTime time.Time) (network.Round, error) {
-	low, networkTime, err := c.convertLocalTime(ctx, localTime)
+	first, networkTime, err := c.convertLocalTime(ctx, localTime)
 	if err != nil {
 		return 0, err
 	}
-	// Rounds open in order, and those below low had opened. The steps back from high double, so that old proofs are rarely read.
-	high := max(c.genesis.GetDueRound(networkTime)+1, low)
-	for step := network.Round(1); low < high; step *= 2 {
-		step = min(step, (high-low+1)/2)
-		round := high - step
-		proofs, _, err := c.fetchProofs(ctx, proof.Range{First: round, Last: round}, false)
-		switch {
-		case err != nil:
+	request := &tuvalov1.GetFirstUnopenedRoundRequest{Time: timestamppb.New(networkTime)}
+	unopened, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (network.Round, error) {
+		response, err := gateway.bids.GetFirstUnopenedRound(ctx, connect.NewRequest(request))
+		if err != nil {
 			return 0, err
-		case proofs[0].Opening.OpenedAt.After(networkTime):
-			high = round
-		default:
-			low = round + 1
 		}
+		return network.Round(response.Msg.GetRound()), nil
+	})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		err = fmt.Errorf("the gateways need an upgrade for this call; until then, start at a round number: %w", err)
 	}
-	return low, nil
+	if err != nil {
+		return 0, fmt.Errorf("get the market's first unopened round: %w", err)
+	}
+	return max(min(unopened, c.genesis.GetDueRound(networkTime)+1), first), nil
 }
 
 // convertLocalTime returns the first scheduled round, and a lower bound of the nodes' time at localTime.

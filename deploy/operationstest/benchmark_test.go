@@ -240,7 +240,7 @@ func (i *interfaceBenchmark) timeStream(first, count network.Round) {
 		return nil
 	})
 	i.timeCall(name+"/cli", func() error {
-		_, err := i.tryCommand("", fmt.Sprintf("round stream --from %d --count %d --cursor cursor.json --key exchange.key --json --network network.json", first, count))
+		_, err := i.tryCommand("", fmt.Sprintf("round stream --from %d --count %d --cursor cursor.json --reader-is-final --key exchange.key --json --network network.json", first, count))
 		return errors.Join(err, os.Remove(i.join("cursor.json")))
 	})
 }

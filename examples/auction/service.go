@@ -124,7 +124,7 @@ func (s *service) findFirstRound(ctx context.Context) (first network.Round, err 
 	case hasRound && (!saved.IsInitial || first == 0):
 		return saved.NextRound, nil
 	case first == 0:
-		if first, err = s.tuvalo.FindRoundDueAfter(ctx, saved.StartedAt); err != nil {
+		if first, err = s.tuvalo.FindRoundOpenedAfter(ctx, saved.StartedAt); err != nil {
 			return 0, err
 		}
 	}

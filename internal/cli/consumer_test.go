@@ -126,7 +126,7 @@ func (p *serviceProcess) listNumbers(field string, minCount int) (numbers []int)
 func TestStandbyTakesOverWithoutSkippingARound(t *testing.T) {
 	t.Parallel()
 	c := startServiceCluster(t, 0)
-	const stream = "round stream --consumer matching --key service.key --json"
+	const stream = "round stream --consumer matching --reader-is-final --key service.key --json"
 	c.requireFailure(stream, "tuvalo consumer add")
 	c.requireFailure("consumer add Matching --key service.key", "expected 1 to 63")
 	start := readNumber(t, c.requireOutput("consumer add matching --key service.key --timeout 1m --json"), "next_round")
@@ -185,7 +185,7 @@ func TestOnlyItsOwnerAndTheRootKeyChangeAConsumer(t *testing.T) {
 	c.requireOutput("credential issue reports --scope read-bids --key exchange.key -o reports.key")
 	c.requireOutput("credential issue service --scope read-bids --key exchange.key -o renewed.key")
 	start := readNumber(t, c.requireOutput("consumer add matching --key service.key --timeout 1m --json"), "next_round")
-	const stream, refusal = "round stream --consumer matching --json", `belongs to the credentials named "service"`
+	const stream, refusal = "round stream --consumer matching --reader-is-final --json", `belongs to the credentials named "service"`
 	c.requireFailure(stream+" --count 3 --key reports.key", refusal)
 	c.requireFailure("consumer remove matching --key reports.key --timeout 1m", refusal)
 	require.Equal(t, start, readNumber(t, c.requireOutput("consumer list --key reports.key --timeout 1m --json"), "next_round"))

@@ -133,7 +133,7 @@ func TestCursorDoesNotPassRoundsThatTheReaderHasNotHandled(t *testing.T) {
 			reader, writer, err := connect()
 			require.NoError(t, err)
 			cursorPath := filepath.Join(t.TempDir(), "cursor.json")
-			stream := newClusterCommand(t, cluster, "round stream --json --key exchange.key --cursor "+cursorPath)
+			stream := newClusterCommand(t, cluster, "round stream --json --key exchange.key --reader-is-final --cursor "+cursorPath)
 			stream.Stdout = writer
 			require.NoError(t, stream.Start())
 			require.NoError(t, writer.Close())

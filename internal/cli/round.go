@@ -185,7 +185,7 @@ func newRoundWatchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		first, err := s.resolveStart(selector, s.startedAt)
+		first, err := s.resolveReleaseStart(selector, s.startedAt)
 		if err != nil {
 			return ignoreInterrupt(command, err)
 		}

@@ -40,6 +40,7 @@ type roundStream struct {
 	from, cursorPath, exportPath string
 	adminAddress, consumerName   string
 	isEarly, isAcknowledged      bool
+	isReaderFinal                bool
 	recomputeRound               func(*session, *client.OpenedRound) error
 	isLast                       func() bool
 
@@ -57,8 +58,8 @@ func newRoundStreamCommand() *cobra.Command {
 		Use: "stream", Short: "Print every opened round in order, resuming from a cursor", Args: cobra.NoArgs,
 		Long: "Prints each round with its bids, also empty rounds, and waits through any outage. The cursor is saved after a round\n" +
 			"is printed and, if the output is a file, synced. A crash or power loss repeats at most one round and skips none.\n" +
-			"Into a pipe, the cursor passes a round once the reader has read the next one, so a restart repeats up to two.\n" +
-			"If that reader passes rounds on, as tee, jq or ssh do, use --acknowledge.\n" +
+			"A cursor or consumer into a pipe or socket needs --acknowledge, or --reader-is-final if no tee, jq or ssh passes the rounds on.\n" +
+			"With the latter, the cursor passes a round once the reader has read the next one, so a restart repeats up to two.\n" +
 			"With --consumer the gateways keep the position, and every round from it on. A second stream with that name is a standby.\n" +
 			"When the credential expires or is revoked, the stream continues with the one that the --key file then holds.",
 	}
@@ -69,6 +70,8 @@ func newRoundStreamCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("consumer", "cursor")
 	command.MarkFlagsMutuallyExclusive("consumer", "from")
 	flags.BoolVar(&r.isAcknowledged, "acknowledge", false, "move the cursor past a round only once the standard input has a line with its number, or a later one")
+	flags.BoolVar(&r.isReaderFinal, "reader-is-final", false,
+		"state that the one process that reads the output's pipe or Unix socket finishes each round before it reads on")
 	flags.BoolVar(&r.isEarly, "early", false, "print a round's bids ahead of the keypers' signature, which follows on its own line")
 	flags.StringVar(&r.adminAddress, "admin-listen", "", "serve /metrics, which count each worker's wrong results, at this `HOST:PORT`")
 	flags.StringVar(&r.exportPath, "export-dir", "",
@@ -97,7 +100,7 @@ func (r *roundStream) openCursor(s *session) (err error) {
 	if r.isAcknowledged && !r.savesPosition() {
 		return errors.New("--acknowledge needs --cursor or --consumer")
 	} else if !r.isAcknowledged && r.savesPosition() {
-		if err := checkObservable(r.command.OutOrStdout()); err != nil {
+		if err := checkObservable(r.command.OutOrStdout(), r.isReaderFinal); err != nil {
 			return err
 		}
 	}
@@ -110,10 +113,7 @@ func (r *roundStream) openCursor(s *session) (err error) {
 // saveFirstRound returns the round at which this run starts.
 func (r *roundStream) saveFirstRound() (first network.Round, err error) {
 	if first = r.cursor.saved.NextRound; first == 0 {
-		if first, err = r.resolveStart(r.selector, r.cursor.saved.StartedAt); err == nil && r.selector.latest {
-			first, err = r.includeOverdueRounds(first, r.cursor.saved.StartedAt)
-		}
-		if err != nil {
+		if first, err = r.resolveStart(r.selector, r.cursor.saved.StartedAt); err != nil {
 			return 0, err
 		}
 	}

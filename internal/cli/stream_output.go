@@ -20,21 +20,43 @@ type observedOutput struct {
 	saveCursor func(next network.Round) error
 }
 
-// checkObservable refuses a network socket. Its queue is empty once the peer's kernel has the bytes, whatever the reader does.
-func checkObservable(output io.Writer) error {
+// checkObservable refuses an output that does not show which rounds its last reader has finished.
+func checkObservable(output io.Writer, isReaderFinal bool) error {
 	file, isFile := output.(*os.File)
 	if !isFile {
 		return nil
 	}
-	if info, err := file.Stat(); err != nil || info.Mode()&fs.ModeSocket == 0 {
+	info, err := file.Stat()
+	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
 		return err
 	}
-	address, err := syscall.Getsockname(int(file.Fd()))
-	if _, isLocal := address.(*syscall.SockaddrUnix); !isLocal {
-		return errors.Join(err, errors.New("the output is a network socket, which does not show what its reader has read, "+
-			"so --cursor would skip rounds; add --acknowledge, or write to a file"))
+	const advice = "so a crash would skip rounds; add --acknowledge, or write to a file"
+	if info.Mode()&fs.ModeSocket != 0 {
+		// The queue of a network socket is empty once the peer's kernel has the bytes, whatever the reader does.
+		address, err := syscall.Getsockname(int(file.Fd()))
+		if _, isLocal := address.(*syscall.SockaddrUnix); !isLocal {
+			return errors.Join(err, errors.New("the output is a network socket, which does not show what its reader has read, "+advice))
+		}
+	} else if isNamed, err := isNamedPipe(info); err != nil || isNamed {
+		return errors.Join(err, errors.New("the output is a named pipe, which does not show that its reader was replaced, "+advice))
+	}
+	if !isReaderFinal {
+		return errors.New("the output is a pipe or socket, whose reader may pass rounds on as tee, jq and ssh do, " + advice +
+			"; if that reader itself finishes each round before it reads on, add --reader-is-final")
 	}
 	return nil
+}
+
+// isNamedPipe reports whether pipe is in a file system. All anonymous pipes share one device.
+func isNamedPipe(pipe fs.FileInfo) (bool, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return false, err
+	}
+	defer reader.Close()
+	defer writer.Close()
+	anonymous, err := writer.Stat()
+	return err == nil && pipe.Sys().(*syscall.Stat_t).Dev != anonymous.Sys().(*syscall.Stat_t).Dev, err
 }
 
 func (observedOutput) startRound(network.Round, bool) {}

@@ -7,12 +7,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const (
-	// outageNoteInterval is the time between two notes of a command that waits for the network.
-	outageNoteInterval = time.Minute
-	// maxStartDuration covers a start that passes some silent nodes. An answer within it counts as the state at the start.
-	maxStartDuration = 3 * time.Second
-)
+// outageNoteInterval is the time between two notes of a command that waits for the network.
+const outageNoteInterval = time.Minute
 
 // waitForNetwork repeats call for as long as it times out. The timeouts let the user see why no node answers.
 func (s *session) waitForNetwork(call func(context.Context) error) error {
@@ -31,9 +27,9 @@ func (s *session) waitForNetwork(call func(context.Context) error) error {
 	}
 }
 
-// resolveStart returns the first round of a stream that was started at startedAt. An answer may come long after that, and
+// resolveReleaseStart returns the first round of a stream of releases that was started at startedAt. An answer may come long after that, and
 // describes a later round. So the result for "latest" is at most the first round that became due after startedAt, and +N counts from there.
-func (s *session) resolveStart(selector roundSelector, startedAt time.Time) (first network.Round, err error) {
+func (s *session) resolveReleaseStart(selector roundSelector, startedAt time.Time) (first network.Round, err error) {
 	err = s.waitForNetwork(func(ctx context.Context) (err error) {
 		first, err = s.resolveSelector(ctx, selector, s.client.EstimateRoundAfter)
 		return err
@@ -54,15 +50,16 @@ func (s *session) resolveStart(selector roundSelector, startedAt time.Time) (fir
 	return min(first, earliest), err
 }
 
-// includeOverdueRounds lowers first, the result of resolveStart for "latest", to the rounds that were overdue at startedAt.
-// Only a stream that has waited needs proofs for that, so a named market's still starts while the default market is down.
-func (s *session) includeOverdueRounds(first network.Round, startedAt time.Time) (network.Round, error) {
-	if time.Since(startedAt) < maxStartDuration {
-		return first, nil
+// resolveStart is resolveReleaseStart for a stream of the market's bids. There "latest" includes the rounds that the market could not open at startedAt.
+func (s *session) resolveStart(selector roundSelector, startedAt time.Time) (network.Round, error) {
+	first, err := s.resolveReleaseStart(selector, startedAt)
+	if err != nil || !selector.latest {
+		return first, err
 	}
-	defer time.AfterFunc(defaultTimeout, func() {
-		printNote(s.command, "waiting for the default market's proofs, which show the rounds that were overdue at the first start; --from N needs none")
-	}).Stop()
-	earliest, err := s.client.FindRoundOpenedAfter(s.ctx, startedAt)
-	return min(first, earliest), err
+	var unopened network.Round
+	err = s.waitForNetwork(func(ctx context.Context) (err error) {
+		unopened, err = s.client.FindRoundOpenedAfter(ctx, startedAt)
+		return err
+	})
+	return min(first, unopened), err
 }

@@ -33,3 +33,16 @@ waiting for good would hide a duplicated service.
 With 96 kills of four consumers in 60 s, a reader behind `tee` settled 220 consecutive rounds, one of them twice.
 
 Tests: `markettest.TestCursorNeitherSkipsNorDuplicatesRounds`, which failed before, and `cli.FuzzAcknowledgements`.
+
+## Pipes are refused by default
+
+A model-run tester showed two skips that remained: behind `tee` or `jq` without `--acknowledge`, and into a named pipe whose reader was restarted between two rounds.
+There the new reader's read counted as the old one's, and the reader settled rounds 5, 6, 7, 9, 10 and 11.
+
+A cursor or consumer now refuses every pipe and socket unless the caller passes `--acknowledge`, or states with `--reader-is-final` what the stream cannot see.
+A named pipe needs `--acknowledge` in any case. Polling it for `POLLERR` between rounds was the other option, but a new reader can open the pipe before the old one has died.
+A named pipe is recognized by its device, which differs from that of a fresh anonymous pipe.
+
+It costs an upgrade step for every pipeline, also for the correct ones. A pseudo-terminal still counts as a file.
+
+Test: `markettest.TestCursorNeitherSkipsNorDuplicatesRounds`, whose two new cases failed before.

@@ -995,6 +995,96 @@ func (x *ListBidsResponse) GetIncompleteRounds() []*IncompleteRounds {
 	return nil
 }
 
+type GetFirstUnopenedRoundRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A past time, by the registry's clocks.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFirstUnopenedRoundRequest) Reset() {
+	*x = GetFirstUnopenedRoundRequest{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFirstUnopenedRoundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFirstUnopenedRoundRequest) ProtoMessage() {}
+
+func (x *GetFirstUnopenedRoundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFirstUnopenedRoundRequest.ProtoReflect.Descriptor instead.
+func (*GetFirstUnopenedRoundRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetFirstUnopenedRoundRequest) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type GetFirstUnopenedRoundResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The market's log shows that every earlier round could be opened at that time, or precedes the market. It has not expired.
+	Round         uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFirstUnopenedRoundResponse) Reset() {
+	*x = GetFirstUnopenedRoundResponse{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFirstUnopenedRoundResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFirstUnopenedRoundResponse) ProtoMessage() {}
+
+func (x *GetFirstUnopenedRoundResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFirstUnopenedRoundResponse.ProtoReflect.Descriptor instead.
+func (*GetFirstUnopenedRoundResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetFirstUnopenedRoundResponse) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // A gateway's signed statement of a closed round's bid set.
 type BidRoot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1014,7 +1104,7 @@ type BidRoot struct {
 
 func (x *BidRoot) Reset() {
 	*x = BidRoot{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1116,7 @@ func (x *BidRoot) String() string {
 func (*BidRoot) ProtoMessage() {}
 
 func (x *BidRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1129,7 @@ func (x *BidRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidRoot.ProtoReflect.Descriptor instead.
 func (*BidRoot) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BidRoot) GetRound() uint64 {
@@ -1102,7 +1192,7 @@ type GetBidRootRequest struct {
 
 func (x *GetBidRootRequest) Reset() {
 	*x = GetBidRootRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1204,7 @@ func (x *GetBidRootRequest) String() string {
 func (*GetBidRootRequest) ProtoMessage() {}
 
 func (x *GetBidRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1217,7 @@ func (x *GetBidRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidRootRequest.ProtoReflect.Descriptor instead.
 func (*GetBidRootRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBidRootRequest) GetRound() uint64 {
@@ -1155,7 +1245,7 @@ type GetBidRootResponse struct {
 
 func (x *GetBidRootResponse) Reset() {
 	*x = GetBidRootResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1257,7 @@ func (x *GetBidRootResponse) String() string {
 func (*GetBidRootResponse) ProtoMessage() {}
 
 func (x *GetBidRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1270,7 @@ func (x *GetBidRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidRootResponse.ProtoReflect.Descriptor instead.
 func (*GetBidRootResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetBidRootResponse) GetRoot() *BidRoot {
@@ -1209,7 +1299,7 @@ type GetBidHashesRequest struct {
 
 func (x *GetBidHashesRequest) Reset() {
 	*x = GetBidHashesRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1311,7 @@ func (x *GetBidHashesRequest) String() string {
 func (*GetBidHashesRequest) ProtoMessage() {}
 
 func (x *GetBidHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1324,7 @@ func (x *GetBidHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidHashesRequest.ProtoReflect.Descriptor instead.
 func (*GetBidHashesRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBidHashesRequest) GetRound() uint64 {
@@ -1270,7 +1360,7 @@ type GetBidHashesResponse struct {
 
 func (x *GetBidHashesResponse) Reset() {
 	*x = GetBidHashesResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1372,7 @@ func (x *GetBidHashesResponse) String() string {
 func (*GetBidHashesResponse) ProtoMessage() {}
 
 func (x *GetBidHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1385,7 @@ func (x *GetBidHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidHashesResponse.ProtoReflect.Descriptor instead.
 func (*GetBidHashesResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBidHashesResponse) GetBidHashes() [][]byte {
@@ -1323,7 +1413,7 @@ type MerkleLeaf struct {
 
 func (x *MerkleLeaf) Reset() {
 	*x = MerkleLeaf{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1425,7 @@ func (x *MerkleLeaf) String() string {
 func (*MerkleLeaf) ProtoMessage() {}
 
 func (x *MerkleLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1438,7 @@ func (x *MerkleLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerkleLeaf.ProtoReflect.Descriptor instead.
 func (*MerkleLeaf) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MerkleLeaf) GetIndex() uint64 {
@@ -1386,7 +1476,7 @@ type GetInclusionRequest struct {
 
 func (x *GetInclusionRequest) Reset() {
 	*x = GetInclusionRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1488,7 @@ func (x *GetInclusionRequest) String() string {
 func (*GetInclusionRequest) ProtoMessage() {}
 
 func (x *GetInclusionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1501,7 @@ func (x *GetInclusionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetInclusionRequest) GetRound() uint64 {
@@ -1462,7 +1552,7 @@ type GetInclusionResponse struct {
 
 func (x *GetInclusionResponse) Reset() {
 	*x = GetInclusionResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1564,7 @@ func (x *GetInclusionResponse) String() string {
 func (*GetInclusionResponse) ProtoMessage() {}
 
 func (x *GetInclusionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1577,7 @@ func (x *GetInclusionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionResponse.ProtoReflect.Descriptor instead.
 func (*GetInclusionResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetInclusionResponse) GetRoot() *BidRoot {
@@ -1557,7 +1647,7 @@ type GetProofsRequest struct {
 
 func (x *GetProofsRequest) Reset() {
 	*x = GetProofsRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1659,7 @@ func (x *GetProofsRequest) String() string {
 func (*GetProofsRequest) ProtoMessage() {}
 
 func (x *GetProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1672,7 @@ func (x *GetProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofsRequest.ProtoReflect.Descriptor instead.
 func (*GetProofsRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetProofsRequest) GetFirstRound() uint64 {
@@ -1638,7 +1728,7 @@ type SubmitAnchorRequest struct {
 
 func (x *SubmitAnchorRequest) Reset() {
 	*x = SubmitAnchorRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1740,7 @@ func (x *SubmitAnchorRequest) String() string {
 func (*SubmitAnchorRequest) ProtoMessage() {}
 
 func (x *SubmitAnchorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1753,7 @@ func (x *SubmitAnchorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAnchorRequest.ProtoReflect.Descriptor instead.
 func (*SubmitAnchorRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitAnchorRequest) GetAnchor() *Anchor {
@@ -1688,7 +1778,7 @@ type SubmitAnchorResponse struct {
 
 func (x *SubmitAnchorResponse) Reset() {
 	*x = SubmitAnchorResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1790,7 @@ func (x *SubmitAnchorResponse) String() string {
 func (*SubmitAnchorResponse) ProtoMessage() {}
 
 func (x *SubmitAnchorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1803,7 @@ func (x *SubmitAnchorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAnchorResponse.ProtoReflect.Descriptor instead.
 func (*SubmitAnchorResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 type GetProofsResponse struct {
@@ -1727,7 +1817,7 @@ type GetProofsResponse struct {
 
 func (x *GetProofsResponse) Reset() {
 	*x = GetProofsResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1829,7 @@ func (x *GetProofsResponse) String() string {
 func (*GetProofsResponse) ProtoMessage() {}
 
 func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1842,7 @@ func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofsResponse.ProtoReflect.Descriptor instead.
 func (*GetProofsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetProofsResponse) GetProofs() []*Proof {
@@ -1790,7 +1880,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1892,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1905,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Proof) GetRelease() *Release {
@@ -1887,7 +1977,7 @@ type OpenRoundRequest struct {
 
 func (x *OpenRoundRequest) Reset() {
 	*x = OpenRoundRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1989,7 @@ func (x *OpenRoundRequest) String() string {
 func (*OpenRoundRequest) ProtoMessage() {}
 
 func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2002,7 @@ func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundRequest.ProtoReflect.Descriptor instead.
 func (*OpenRoundRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OpenRoundRequest) GetRound() uint64 {
@@ -1947,7 +2037,7 @@ type OpenRoundResponse struct {
 
 func (x *OpenRoundResponse) Reset() {
 	*x = OpenRoundResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2049,7 @@ func (x *OpenRoundResponse) String() string {
 func (*OpenRoundResponse) ProtoMessage() {}
 
 func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2062,7 @@ func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundResponse.ProtoReflect.Descriptor instead.
 func (*OpenRoundResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenRoundResponse) GetBids() []*OpenedBid {
@@ -2007,7 +2097,7 @@ type OpenedBid struct {
 
 func (x *OpenedBid) Reset() {
 	*x = OpenedBid{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2109,7 @@ func (x *OpenedBid) String() string {
 func (*OpenedBid) ProtoMessage() {}
 
 func (x *OpenedBid) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2122,7 @@ func (x *OpenedBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedBid.ProtoReflect.Descriptor instead.
 func (*OpenedBid) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenedBid) GetIndex() uint64 {
@@ -2102,7 +2192,7 @@ type RoundSummary struct {
 
 func (x *RoundSummary) Reset() {
 	*x = RoundSummary{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2204,7 @@ func (x *RoundSummary) String() string {
 func (*RoundSummary) ProtoMessage() {}
 
 func (x *RoundSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2217,7 @@ func (x *RoundSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundSummary.ProtoReflect.Descriptor instead.
 func (*RoundSummary) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RoundSummary) GetRelease() *Release {
@@ -2191,7 +2281,7 @@ type StreamBidKeysRequest struct {
 
 func (x *StreamBidKeysRequest) Reset() {
 	*x = StreamBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2293,7 @@ func (x *StreamBidKeysRequest) String() string {
 func (*StreamBidKeysRequest) ProtoMessage() {}
 
 func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2306,7 @@ func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamBidKeysRequest) GetRound() uint64 {
@@ -2258,7 +2348,7 @@ type StreamBidKeysResponse struct {
 
 func (x *StreamBidKeysResponse) Reset() {
 	*x = StreamBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2360,7 @@ func (x *StreamBidKeysResponse) String() string {
 func (*StreamBidKeysResponse) ProtoMessage() {}
 
 func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2373,7 @@ func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamBidKeysResponse) GetSealedBids() [][]byte {
@@ -2327,7 +2417,7 @@ type GetBidKeysRequest struct {
 
 func (x *GetBidKeysRequest) Reset() {
 	*x = GetBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2429,7 @@ func (x *GetBidKeysRequest) String() string {
 func (*GetBidKeysRequest) ProtoMessage() {}
 
 func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2442,7 @@ func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*GetBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetBidKeysRequest) GetRound() uint64 {
@@ -2386,7 +2476,7 @@ type GetBidKeysResponse struct {
 
 func (x *GetBidKeysResponse) Reset() {
 	*x = GetBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2488,7 @@ func (x *GetBidKeysResponse) String() string {
 func (*GetBidKeysResponse) ProtoMessage() {}
 
 func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2501,7 @@ func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*GetBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetBidKeysResponse) GetKeys() []byte {
@@ -2432,7 +2522,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2534,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2547,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Trader) GetIdentity() []byte {
@@ -2485,7 +2575,7 @@ type EnrollTradersRequest struct {
 
 func (x *EnrollTradersRequest) Reset() {
 	*x = EnrollTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2587,7 @@ func (x *EnrollTradersRequest) String() string {
 func (*EnrollTradersRequest) ProtoMessage() {}
 
 func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2600,7 @@ func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersRequest.ProtoReflect.Descriptor instead.
 func (*EnrollTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EnrollTradersRequest) GetTraders() []*Trader {
@@ -2536,7 +2626,7 @@ type EnrollTradersResponse struct {
 
 func (x *EnrollTradersResponse) Reset() {
 	*x = EnrollTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2638,7 @@ func (x *EnrollTradersResponse) String() string {
 func (*EnrollTradersResponse) ProtoMessage() {}
 
 func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2651,7 @@ func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersResponse.ProtoReflect.Descriptor instead.
 func (*EnrollTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EnrollTradersResponse) GetResult() *ChangeResult {
@@ -2585,7 +2675,7 @@ type ChangeGuard struct {
 
 func (x *ChangeGuard) Reset() {
 	*x = ChangeGuard{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2687,7 @@ func (x *ChangeGuard) String() string {
 func (*ChangeGuard) ProtoMessage() {}
 
 func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2700,7 @@ func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGuard.ProtoReflect.Descriptor instead.
 func (*ChangeGuard) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangeGuard) GetChangeId() []byte {
@@ -2641,7 +2731,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2743,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2756,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeResult) GetRevision() uint64 {
@@ -2701,7 +2791,7 @@ type RevokeTradersRequest struct {
 
 func (x *RevokeTradersRequest) Reset() {
 	*x = RevokeTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2803,7 @@ func (x *RevokeTradersRequest) String() string {
 func (*RevokeTradersRequest) ProtoMessage() {}
 
 func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2816,7 @@ func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokeTradersRequest) GetIdentities() [][]byte {
@@ -2752,7 +2842,7 @@ type RevokeTradersResponse struct {
 
 func (x *RevokeTradersResponse) Reset() {
 	*x = RevokeTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2854,7 @@ func (x *RevokeTradersResponse) String() string {
 func (*RevokeTradersResponse) ProtoMessage() {}
 
 func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2867,7 @@ func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeTradersResponse) GetResult() *ChangeResult {
@@ -2797,7 +2887,7 @@ type ListTradersRequest struct {
 
 func (x *ListTradersRequest) Reset() {
 	*x = ListTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2899,7 @@ func (x *ListTradersRequest) String() string {
 func (*ListTradersRequest) ProtoMessage() {}
 
 func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2912,7 @@ func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersRequest.ProtoReflect.Descriptor instead.
 func (*ListTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListTradersRequest) GetAfter() []byte {
@@ -2842,7 +2932,7 @@ type ListTradersResponse struct {
 
 func (x *ListTradersResponse) Reset() {
 	*x = ListTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2944,7 @@ func (x *ListTradersResponse) String() string {
 func (*ListTradersResponse) ProtoMessage() {}
 
 func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2957,7 @@ func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersResponse.ProtoReflect.Descriptor instead.
 func (*ListTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListTradersResponse) GetTraders() []*Trader {
@@ -2890,7 +2980,7 @@ type SetCutoffMarginRequest struct {
 
 func (x *SetCutoffMarginRequest) Reset() {
 	*x = SetCutoffMarginRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2992,7 @@ func (x *SetCutoffMarginRequest) String() string {
 func (*SetCutoffMarginRequest) ProtoMessage() {}
 
 func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3005,7 @@ func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginRequest.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetCutoffMarginRequest) GetMarginMs() uint32 {
@@ -2943,7 +3033,7 @@ type SetCutoffMarginResponse struct {
 
 func (x *SetCutoffMarginResponse) Reset() {
 	*x = SetCutoffMarginResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3045,7 @@ func (x *SetCutoffMarginResponse) String() string {
 func (*SetCutoffMarginResponse) ProtoMessage() {}
 
 func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3058,7 @@ func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginResponse.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetCutoffMarginResponse) GetMarginMs() uint32 {
@@ -3055,7 +3145,11 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\fis_last_page\x18\x04 \x01(\bR\n" +
 	"isLastPage\x12#\n" +
 	"\rexpired_round\x18\x05 \x01(\x04R\fexpiredRound\x12H\n" +
-	"\x11incomplete_rounds\x18\x06 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\"\xdb\x01\n" +
+	"\x11incomplete_rounds\x18\x06 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\"N\n" +
+	"\x1cGetFirstUnopenedRoundRequest\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"5\n" +
+	"\x1dGetFirstUnopenedRoundResponse\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\"\xdb\x01\n" +
 	"\aBidRoot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tbid_count\x18\x02 \x01(\x04R\bbidCount\x12\x12\n" +
@@ -3222,13 +3316,14 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x18REFUSAL_REASON_OVERTAKEN\x10e\x12#\n" +
 	"\x1eREFUSAL_REASON_UNKNOWN_AUCTION\x10\xc8\x01\x12\"\n" +
 	"\x1dREFUSAL_REASON_AUCTION_HALTED\x10\xc9\x01\x12%\n" +
-	" REFUSAL_REASON_AUCTION_CANCELLED\x10\xca\x012\xdb\x03\n" +
+	" REFUSAL_REASON_AUCTION_CANCELLED\x10\xca\x012\xc7\x04\n" +
 	"\n" +
 	"BidService\x12I\n" +
 	"\n" +
 	"SubmitBids\x12\x1c.tuvalo.v1.SubmitBidsRequest\x1a\x1d.tuvalo.v1.SubmitBidsResponse\x12F\n" +
 	"\tLookupBid\x12\x1b.tuvalo.v1.LookupBidRequest\x1a\x1c.tuvalo.v1.LookupBidResponse\x12C\n" +
-	"\bListBids\x12\x1a.tuvalo.v1.ListBidsRequest\x1a\x1b.tuvalo.v1.ListBidsResponse\x12O\n" +
+	"\bListBids\x12\x1a.tuvalo.v1.ListBidsRequest\x1a\x1b.tuvalo.v1.ListBidsResponse\x12j\n" +
+	"\x15GetFirstUnopenedRound\x12'.tuvalo.v1.GetFirstUnopenedRoundRequest\x1a(.tuvalo.v1.GetFirstUnopenedRoundResponse\x12O\n" +
 	"\fGetInclusion\x12\x1e.tuvalo.v1.GetInclusionRequest\x1a\x1f.tuvalo.v1.GetInclusionResponse\x12N\n" +
 	"\n" +
 	"GetBidRoot\x12\x1c.tuvalo.v1.GetBidRootRequest\x1a\x1d.tuvalo.v1.GetBidRootResponse\"\x03\x90\x02\x01\x12T\n" +
@@ -3259,141 +3354,146 @@ func file_tuvalo_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_tuvalo_v1_gateway_proto_goTypes = []any{
-	(Limit)(0),                      // 0: tuvalo.v1.Limit
-	(RefusalReason)(0),              // 1: tuvalo.v1.RefusalReason
-	(*SubmitBidsRequest)(nil),       // 2: tuvalo.v1.SubmitBidsRequest
-	(*BidPosition)(nil),             // 3: tuvalo.v1.BidPosition
-	(*SubmitBidsResponse)(nil),      // 4: tuvalo.v1.SubmitBidsResponse
-	(*Verdict)(nil),                 // 5: tuvalo.v1.Verdict
-	(*Receipt)(nil),                 // 6: tuvalo.v1.Receipt
-	(*Refusal)(nil),                 // 7: tuvalo.v1.Refusal
-	(*LookupBidRequest)(nil),        // 8: tuvalo.v1.LookupBidRequest
-	(*LookupBidResponse)(nil),       // 9: tuvalo.v1.LookupBidResponse
-	(*ListBidsRequest)(nil),         // 10: tuvalo.v1.ListBidsRequest
-	(*ListBidsResponse)(nil),        // 11: tuvalo.v1.ListBidsResponse
-	(*BidRoot)(nil),                 // 12: tuvalo.v1.BidRoot
-	(*GetBidRootRequest)(nil),       // 13: tuvalo.v1.GetBidRootRequest
-	(*GetBidRootResponse)(nil),      // 14: tuvalo.v1.GetBidRootResponse
-	(*GetBidHashesRequest)(nil),     // 15: tuvalo.v1.GetBidHashesRequest
-	(*GetBidHashesResponse)(nil),    // 16: tuvalo.v1.GetBidHashesResponse
-	(*MerkleLeaf)(nil),              // 17: tuvalo.v1.MerkleLeaf
-	(*GetInclusionRequest)(nil),     // 18: tuvalo.v1.GetInclusionRequest
-	(*GetInclusionResponse)(nil),    // 19: tuvalo.v1.GetInclusionResponse
-	(*GetProofsRequest)(nil),        // 20: tuvalo.v1.GetProofsRequest
-	(*SubmitAnchorRequest)(nil),     // 21: tuvalo.v1.SubmitAnchorRequest
-	(*SubmitAnchorResponse)(nil),    // 22: tuvalo.v1.SubmitAnchorResponse
-	(*GetProofsResponse)(nil),       // 23: tuvalo.v1.GetProofsResponse
-	(*Proof)(nil),                   // 24: tuvalo.v1.Proof
-	(*OpenRoundRequest)(nil),        // 25: tuvalo.v1.OpenRoundRequest
-	(*OpenRoundResponse)(nil),       // 26: tuvalo.v1.OpenRoundResponse
-	(*OpenedBid)(nil),               // 27: tuvalo.v1.OpenedBid
-	(*RoundSummary)(nil),            // 28: tuvalo.v1.RoundSummary
-	(*StreamBidKeysRequest)(nil),    // 29: tuvalo.v1.StreamBidKeysRequest
-	(*StreamBidKeysResponse)(nil),   // 30: tuvalo.v1.StreamBidKeysResponse
-	(*GetBidKeysRequest)(nil),       // 31: tuvalo.v1.GetBidKeysRequest
-	(*GetBidKeysResponse)(nil),      // 32: tuvalo.v1.GetBidKeysResponse
-	(*Trader)(nil),                  // 33: tuvalo.v1.Trader
-	(*EnrollTradersRequest)(nil),    // 34: tuvalo.v1.EnrollTradersRequest
-	(*EnrollTradersResponse)(nil),   // 35: tuvalo.v1.EnrollTradersResponse
-	(*ChangeGuard)(nil),             // 36: tuvalo.v1.ChangeGuard
-	(*ChangeResult)(nil),            // 37: tuvalo.v1.ChangeResult
-	(*RevokeTradersRequest)(nil),    // 38: tuvalo.v1.RevokeTradersRequest
-	(*RevokeTradersResponse)(nil),   // 39: tuvalo.v1.RevokeTradersResponse
-	(*ListTradersRequest)(nil),      // 40: tuvalo.v1.ListTradersRequest
-	(*ListTradersResponse)(nil),     // 41: tuvalo.v1.ListTradersResponse
-	(*SetCutoffMarginRequest)(nil),  // 42: tuvalo.v1.SetCutoffMarginRequest
-	(*SetCutoffMarginResponse)(nil), // 43: tuvalo.v1.SetCutoffMarginResponse
-	(*timestamppb.Timestamp)(nil),   // 44: google.protobuf.Timestamp
-	(*IncompleteRounds)(nil),        // 45: tuvalo.v1.IncompleteRounds
-	(*Anchor)(nil),                  // 46: tuvalo.v1.Anchor
-	(RoundAnchorStatus)(0),          // 47: tuvalo.v1.RoundAnchorStatus
-	(*Vote)(nil),                    // 48: tuvalo.v1.Vote
-	(*ScheduleRecords)(nil),         // 49: tuvalo.v1.ScheduleRecords
-	(*Release)(nil),                 // 50: tuvalo.v1.Release
-	(*Attestation)(nil),             // 51: tuvalo.v1.Attestation
-	(*SignedBidSet)(nil),            // 52: tuvalo.v1.SignedBidSet
+	(Limit)(0),                            // 0: tuvalo.v1.Limit
+	(RefusalReason)(0),                    // 1: tuvalo.v1.RefusalReason
+	(*SubmitBidsRequest)(nil),             // 2: tuvalo.v1.SubmitBidsRequest
+	(*BidPosition)(nil),                   // 3: tuvalo.v1.BidPosition
+	(*SubmitBidsResponse)(nil),            // 4: tuvalo.v1.SubmitBidsResponse
+	(*Verdict)(nil),                       // 5: tuvalo.v1.Verdict
+	(*Receipt)(nil),                       // 6: tuvalo.v1.Receipt
+	(*Refusal)(nil),                       // 7: tuvalo.v1.Refusal
+	(*LookupBidRequest)(nil),              // 8: tuvalo.v1.LookupBidRequest
+	(*LookupBidResponse)(nil),             // 9: tuvalo.v1.LookupBidResponse
+	(*ListBidsRequest)(nil),               // 10: tuvalo.v1.ListBidsRequest
+	(*ListBidsResponse)(nil),              // 11: tuvalo.v1.ListBidsResponse
+	(*GetFirstUnopenedRoundRequest)(nil),  // 12: tuvalo.v1.GetFirstUnopenedRoundRequest
+	(*GetFirstUnopenedRoundResponse)(nil), // 13: tuvalo.v1.GetFirstUnopenedRoundResponse
+	(*BidRoot)(nil),                       // 14: tuvalo.v1.BidRoot
+	(*GetBidRootRequest)(nil),             // 15: tuvalo.v1.GetBidRootRequest
+	(*GetBidRootResponse)(nil),            // 16: tuvalo.v1.GetBidRootResponse
+	(*GetBidHashesRequest)(nil),           // 17: tuvalo.v1.GetBidHashesRequest
+	(*GetBidHashesResponse)(nil),          // 18: tuvalo.v1.GetBidHashesResponse
+	(*MerkleLeaf)(nil),                    // 19: tuvalo.v1.MerkleLeaf
+	(*GetInclusionRequest)(nil),           // 20: tuvalo.v1.GetInclusionRequest
+	(*GetInclusionResponse)(nil),          // 21: tuvalo.v1.GetInclusionResponse
+	(*GetProofsRequest)(nil),              // 22: tuvalo.v1.GetProofsRequest
+	(*SubmitAnchorRequest)(nil),           // 23: tuvalo.v1.SubmitAnchorRequest
+	(*SubmitAnchorResponse)(nil),          // 24: tuvalo.v1.SubmitAnchorResponse
+	(*GetProofsResponse)(nil),             // 25: tuvalo.v1.GetProofsResponse
+	(*Proof)(nil),                         // 26: tuvalo.v1.Proof
+	(*OpenRoundRequest)(nil),              // 27: tuvalo.v1.OpenRoundRequest
+	(*OpenRoundResponse)(nil),             // 28: tuvalo.v1.OpenRoundResponse
+	(*OpenedBid)(nil),                     // 29: tuvalo.v1.OpenedBid
+	(*RoundSummary)(nil),                  // 30: tuvalo.v1.RoundSummary
+	(*StreamBidKeysRequest)(nil),          // 31: tuvalo.v1.StreamBidKeysRequest
+	(*StreamBidKeysResponse)(nil),         // 32: tuvalo.v1.StreamBidKeysResponse
+	(*GetBidKeysRequest)(nil),             // 33: tuvalo.v1.GetBidKeysRequest
+	(*GetBidKeysResponse)(nil),            // 34: tuvalo.v1.GetBidKeysResponse
+	(*Trader)(nil),                        // 35: tuvalo.v1.Trader
+	(*EnrollTradersRequest)(nil),          // 36: tuvalo.v1.EnrollTradersRequest
+	(*EnrollTradersResponse)(nil),         // 37: tuvalo.v1.EnrollTradersResponse
+	(*ChangeGuard)(nil),                   // 38: tuvalo.v1.ChangeGuard
+	(*ChangeResult)(nil),                  // 39: tuvalo.v1.ChangeResult
+	(*RevokeTradersRequest)(nil),          // 40: tuvalo.v1.RevokeTradersRequest
+	(*RevokeTradersResponse)(nil),         // 41: tuvalo.v1.RevokeTradersResponse
+	(*ListTradersRequest)(nil),            // 42: tuvalo.v1.ListTradersRequest
+	(*ListTradersResponse)(nil),           // 43: tuvalo.v1.ListTradersResponse
+	(*SetCutoffMarginRequest)(nil),        // 44: tuvalo.v1.SetCutoffMarginRequest
+	(*SetCutoffMarginResponse)(nil),       // 45: tuvalo.v1.SetCutoffMarginResponse
+	(*timestamppb.Timestamp)(nil),         // 46: google.protobuf.Timestamp
+	(*IncompleteRounds)(nil),              // 47: tuvalo.v1.IncompleteRounds
+	(*Anchor)(nil),                        // 48: tuvalo.v1.Anchor
+	(RoundAnchorStatus)(0),                // 49: tuvalo.v1.RoundAnchorStatus
+	(*Vote)(nil),                          // 50: tuvalo.v1.Vote
+	(*ScheduleRecords)(nil),               // 51: tuvalo.v1.ScheduleRecords
+	(*Release)(nil),                       // 52: tuvalo.v1.Release
+	(*Attestation)(nil),                   // 53: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),                  // 54: tuvalo.v1.SignedBidSet
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: tuvalo.v1.SubmitBidsRequest.positions:type_name -> tuvalo.v1.BidPosition
 	5,  // 1: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
 	6,  // 2: tuvalo.v1.Verdict.receipt:type_name -> tuvalo.v1.Receipt
 	7,  // 3: tuvalo.v1.Verdict.refusal:type_name -> tuvalo.v1.Refusal
-	44, // 4: tuvalo.v1.Receipt.received_at:type_name -> google.protobuf.Timestamp
+	46, // 4: tuvalo.v1.Receipt.received_at:type_name -> google.protobuf.Timestamp
 	1,  // 5: tuvalo.v1.Refusal.reason:type_name -> tuvalo.v1.RefusalReason
 	0,  // 6: tuvalo.v1.Refusal.limit:type_name -> tuvalo.v1.Limit
 	6,  // 7: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
 	6,  // 8: tuvalo.v1.ListBidsResponse.receipts:type_name -> tuvalo.v1.Receipt
-	45, // 9: tuvalo.v1.ListBidsResponse.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
-	12, // 10: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
-	12, // 11: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
-	17, // 12: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
-	46, // 13: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
-	47, // 14: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	48, // 15: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
-	46, // 16: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
-	24, // 17: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	49, // 18: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
-	50, // 19: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	51, // 20: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	51, // 21: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	46, // 22: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
-	12, // 23: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
-	46, // 24: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
-	47, // 25: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	48, // 26: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
-	27, // 27: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	28, // 28: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	44, // 29: tuvalo.v1.OpenedBid.received_at:type_name -> google.protobuf.Timestamp
-	50, // 30: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	12, // 31: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	52, // 32: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	46, // 33: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	47, // 34: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	48, // 35: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
-	28, // 36: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	33, // 37: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	36, // 38: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	37, // 39: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	36, // 40: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	37, // 41: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	33, // 42: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	2,  // 43: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	8,  // 44: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	10, // 45: tuvalo.v1.BidService.ListBids:input_type -> tuvalo.v1.ListBidsRequest
-	18, // 46: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	13, // 47: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	15, // 48: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
-	20, // 49: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	21, // 50: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
-	25, // 51: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	29, // 52: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	31, // 53: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	34, // 54: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	38, // 55: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	40, // 56: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	42, // 57: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	4,  // 58: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	9,  // 59: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	11, // 60: tuvalo.v1.BidService.ListBids:output_type -> tuvalo.v1.ListBidsResponse
-	19, // 61: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	14, // 62: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	16, // 63: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
-	23, // 64: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	22, // 65: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
-	26, // 66: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	30, // 67: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	32, // 68: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	35, // 69: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	39, // 70: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	41, // 71: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	43, // 72: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	58, // [58:73] is the sub-list for method output_type
-	43, // [43:58] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	47, // 9: tuvalo.v1.ListBidsResponse.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
+	46, // 10: tuvalo.v1.GetFirstUnopenedRoundRequest.time:type_name -> google.protobuf.Timestamp
+	14, // 11: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
+	14, // 12: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
+	19, // 13: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
+	48, // 14: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
+	49, // 15: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	50, // 16: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
+	48, // 17: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
+	26, // 18: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
+	51, // 19: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
+	52, // 20: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	53, // 21: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	53, // 22: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	48, // 23: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	14, // 24: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
+	48, // 25: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
+	49, // 26: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	50, // 27: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
+	29, // 28: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	30, // 29: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	46, // 30: tuvalo.v1.OpenedBid.received_at:type_name -> google.protobuf.Timestamp
+	52, // 31: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	14, // 32: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	54, // 33: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	48, // 34: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	49, // 35: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	50, // 36: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
+	30, // 37: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	35, // 38: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	38, // 39: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	39, // 40: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	38, // 41: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	39, // 42: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	35, // 43: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	2,  // 44: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	8,  // 45: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	10, // 46: tuvalo.v1.BidService.ListBids:input_type -> tuvalo.v1.ListBidsRequest
+	12, // 47: tuvalo.v1.BidService.GetFirstUnopenedRound:input_type -> tuvalo.v1.GetFirstUnopenedRoundRequest
+	20, // 48: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	15, // 49: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	17, // 50: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
+	22, // 51: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	23, // 52: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
+	27, // 53: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	31, // 54: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	33, // 55: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	36, // 56: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	40, // 57: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	42, // 58: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	44, // 59: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	4,  // 60: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	9,  // 61: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	11, // 62: tuvalo.v1.BidService.ListBids:output_type -> tuvalo.v1.ListBidsResponse
+	13, // 63: tuvalo.v1.BidService.GetFirstUnopenedRound:output_type -> tuvalo.v1.GetFirstUnopenedRoundResponse
+	21, // 64: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	16, // 65: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	18, // 66: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
+	25, // 67: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	24, // 68: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
+	28, // 69: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	32, // 70: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	34, // 71: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	37, // 72: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	41, // 73: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	43, // 74: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	45, // 75: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	60, // [60:76] is the sub-list for method output_type
+	44, // [44:60] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }
@@ -3414,7 +3514,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_gateway_proto_rawDesc), len(file_tuvalo_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

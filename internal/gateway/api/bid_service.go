@@ -146,3 +146,20 @@ func (s *bidService) GetBidHashes(ctx context.Context, request *connect.Request[
 		BidHashes: convert.Map(hashes, func(hash network.Hash) []byte { return hash[:] }), AuctionIdentity: set.getIdentity(),
 	}), nil
 }
+
+func (s *bidService) GetFirstUnopenedRound(ctx context.Context, request *connect.Request[tuvalov1.GetFirstUnopenedRoundRequest],
+) (*connect.Response[tuvalov1.GetFirstUnopenedRoundResponse], error) {
+	if err := request.Msg.GetTime().CheckValid(); err != nil {
+		return nil, newArgumentError("time: %w", err)
+	}
+	follower := s.rounds.follower
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.GetFirstUnopenedRoundResponse, error) {
+		cutoffRound := follower.GetChain().Genesis.GetDueRound(request.Msg.GetTime().AsTime().Add(s.log.GetProgress().Cutoff.Margin))
+		first, err := s.log.FindFirstUnopenedRound(ctx, cutoffRound)
+		if first == 1 {
+			// The first opening of a market covers all rounds from before its creation.
+			first += follower.GetErasure().LastRound
+		}
+		return &tuvalov1.GetFirstUnopenedRoundResponse{Round: uint64(first)}, err
+	})
+}

@@ -78,6 +78,9 @@ func (m *Machine) applyClose(batch *pebble.Batch, item closeItem) error {
 	value := statekv.AppendUint64(nil, closed)
 	if m.progress.Format == SegmentFormat {
 		if closed-first <= timelyOpeningRounds {
+			if closed-first > 1 {
+				m.lastDelayedRound.Store(uint64(opened))
+			}
 			return nil
 		}
 		value = statekv.AppendUint64(value, first)

@@ -34,6 +34,8 @@ type Machine struct {
 	store       *segment.Store
 	// loadCount lets a reader notice that the store was loaded with another state during its read.
 	loadCount atomic.Uint64
+	// Every round above lastDelayedRound has opened with the close after its own, or has a key of prefixOpened. It is not part of the state.
+	lastDelayedRound atomic.Uint64
 
 	visibleProgress     atomic.Pointer[Progress]
 	progressChanged     wakeup.Broadcast
@@ -65,6 +67,7 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 		return err
 	}
 	m.loadCount.Add(1)
+	m.lastDelayedRound.Store(uint64(m.progress.OpenedThrough))
 	m.attestationChanges.markAllChanged()
 	if err := m.store.Load(view); err != nil {
 		return err

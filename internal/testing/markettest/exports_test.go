@@ -81,7 +81,7 @@ func TestExportingStreamGoesOnWhileTheDefaultMarketIsDown(t *testing.T) {
 	gateway.Kill()
 	receipt, _ := runAuction(t, cluster, "bonds")
 	saveJSON(t, cluster.Join("receipt.json"), receipt)
-	line := fmt.Sprintf("round stream --market bonds --from %d --cursor cursor.json --export-dir evidence --key exchange.key", receipt.Round)
+	line := fmt.Sprintf("round stream --market bonds --from %d --reader-is-final --cursor cursor.json --export-dir evidence --key exchange.key", receipt.Round)
 	stream := startStream(t, cluster, line)
 	for range 5 {
 		stream.readRound()
@@ -103,7 +103,7 @@ func TestSlowExportDoesNotDelayOtherPendingRounds(t *testing.T) {
 	cluster, gateway := startTwoMarkets(t)
 	gateway.Kill()
 	receipt, _ := runAuction(t, cluster, "bonds")
-	line := fmt.Sprintf("round stream --market bonds --from %d --cursor cursor.json --export-dir evidence --key exchange.key", receipt.Round)
+	line := fmt.Sprintf("round stream --market bonds --from %d --reader-is-final --cursor cursor.json --export-dir evidence --key exchange.key", receipt.Round)
 	stream := startStream(t, cluster, line)
 	for range roundCount + 1 {
 		stream.readRound()

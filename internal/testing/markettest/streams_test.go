@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,7 +68,7 @@ func (s *streamProcess) readRound() network.Round {
 func TestCursorNeitherSkipsNorDuplicatesRounds(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startTwoMarkets(t)
-	const stream = "round stream --key exchange.key --cursor "
+	const stream = "round stream --key exchange.key --reader-is-final --cursor "
 
 	t.Run("a second stream is refused until the first is killed", func(t *testing.T) {
 		first := startStream(t, cluster, stream+"shared.json")
@@ -92,6 +93,28 @@ func TestCursorNeitherSkipsNorDuplicatesRounds(t *testing.T) {
 		command.Stdout, command.Stderr = socket, message
 		require.Error(t, command.Run())
 		require.Contains(t, message.String(), "add --acknowledge")
+	})
+
+	t.Run("a pipe is refused unless its reader is final", func(t *testing.T) {
+		const line = "round stream --key exchange.key --count 1 --cursor piped.json"
+		requireFailure(t, cluster, "add --acknowledge", line)
+		require.NoFileExists(t, cluster.Join("piped.json"))
+		requireSuccess(t, cluster, line+" --reader-is-final")
+	})
+
+	t.Run("a named pipe is refused, because its reader can be replaced", func(t *testing.T) {
+		require.NoError(t, syscall.Mkfifo(cluster.Join("rounds.fifo"), 0o600))
+		pipe, err := os.OpenFile(cluster.Join("rounds.fifo"), os.O_RDWR, 0)
+		require.NoError(t, err)
+		defer pipe.Close()
+		go func() { _, _ = io.Copy(io.Discard, pipe) }()
+		writer, err := os.OpenFile(pipe.Name(), os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer writer.Close()
+		command, message := newStreamCommand(t, cluster, stream+"fifo.json --count 1"), &strings.Builder{}
+		command.Stdout, command.Stderr = writer, message
+		require.Error(t, command.Run())
+		require.Contains(t, message.String(), "named pipe")
 	})
 
 	t.Run("rounds that were read but not acknowledged are repeated", func(t *testing.T) {
@@ -126,7 +149,7 @@ func TestStreamThatStartsInAnOutageWaitsAndSkipsNothing(t *testing.T) {
 	}
 	const stream = "round stream --key root.key "
 	var waiting []*streamProcess
-	for _, line := range []string{stream + "--cursor killed.json --market bonds", stream + "--market bonds", stream + "--from +1", "round watch"} {
+	for _, line := range []string{stream + "--reader-is-final --cursor killed.json --market bonds", stream + "--market bonds", stream + "--from +1", "round watch"} {
 		waiting = append(waiting, startStream(t, cluster, line))
 	}
 	for _, process := range waiting {
@@ -139,7 +162,7 @@ func TestStreamThatStartsInAnOutageWaitsAndSkipsNothing(t *testing.T) {
 	}
 	requireSuccess(t, cluster, "round get %d --timeout 1m", cluster.Genesis.GetDueRound(time.Now()))
 
-	waiting[0] = startStream(t, cluster, stream+"--cursor killed.json --market bonds")
+	waiting[0] = startStream(t, cluster, stream+"--reader-is-final --cursor killed.json --market bonds")
 	marginRounds := network.Round(time.Second / cluster.Genesis.GetPeriod())
 	for index, process := range waiting {
 		highest := lastStart + 1
@@ -155,12 +178,14 @@ func TestStreamThatStartsInAnOutagePrintsTheOverdueRounds(t *testing.T) {
 	cluster, _ := startTwoMarkets(t)
 	released := cluster.Genesis.GetDueRound(time.Now()) + 1
 	requireSuccess(t, cluster, "round export %d --key exchange.key -o released.jsonl", released)
+	// The log records an opening with a later close, and only to within four rounds.
+	requireSuccess(t, cluster, "round open %d --market bonds --key exchange.key", released+8)
 	for _, node := range cluster.GetNodes(network.Roles...) {
 		node.Kill()
 	}
 	overdue := cluster.Genesis.GetDueRound(time.Now()) + 1
 	wait.Until(t, wait.NewCheck("three overdue rounds", func() bool { return cluster.Genesis.GetDueRound(time.Now()) >= overdue+2 }))
-	const line = "round stream --key exchange.key --market bonds --cursor cursor.json"
+	const line = "round stream --key exchange.key --market bonds --reader-is-final --cursor cursor.json"
 	killed := startStream(t, cluster, line)
 	wait.Until(t, wait.NewCheck("a timeout", func() bool { return strings.Contains(readText(t, killed.errorPath), "(last error: ") }))
 	killed.kill()
@@ -172,4 +197,24 @@ func TestStreamThatStartsInAnOutagePrintsTheOverdueRounds(t *testing.T) {
 	first := startStream(t, cluster, line).readRound()
 	require.LessOrEqual(t, first, overdue)
 	require.Greater(t, first, released)
+}
+
+func TestStreamThatStartsWhileOnlyTheGatewaysAreDownPrintsTheOverdueRounds(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startTwoMarkets(t)
+	opened := cluster.Genesis.GetDueRound(time.Now()) + 1
+	requireSuccess(t, cluster, "round open %d --key exchange.key", opened+8)
+	for _, gateway := range cluster.GetNodes(network.RoleGateway) {
+		gateway.Kill()
+	}
+	overdue := cluster.Genesis.GetDueRound(time.Now()) + 2
+	requireSuccess(t, cluster, "round get %d --timeout 1m", overdue+8)
+	stream := startStream(t, cluster, "round stream --key exchange.key")
+	requireSuccess(t, cluster, "round get +4 --timeout 1m")
+	for _, gateway := range cluster.GetNodes(network.RoleGateway) {
+		require.NoError(t, gateway.Start())
+	}
+	first := stream.readRound()
+	require.LessOrEqual(t, first, overdue)
+	require.Greater(t, first, opened)
 }

@@ -45,6 +45,9 @@ const (
 	BidServiceLookupBidProcedure = "/tuvalo.v1.BidService/LookupBid"
 	// BidServiceListBidsProcedure is the fully-qualified name of the BidService's ListBids RPC.
 	BidServiceListBidsProcedure = "/tuvalo.v1.BidService/ListBids"
+	// BidServiceGetFirstUnopenedRoundProcedure is the fully-qualified name of the BidService's
+	// GetFirstUnopenedRound RPC.
+	BidServiceGetFirstUnopenedRoundProcedure = "/tuvalo.v1.BidService/GetFirstUnopenedRound"
 	// BidServiceGetInclusionProcedure is the fully-qualified name of the BidService's GetInclusion RPC.
 	BidServiceGetInclusionProcedure = "/tuvalo.v1.BidService/GetInclusion"
 	// BidServiceGetBidRootProcedure is the fully-qualified name of the BidService's GetBidRoot RPC.
@@ -89,6 +92,8 @@ type BidServiceClient interface {
 	LookupBid(context.Context, *connect.Request[v1.LookupBidRequest]) (*connect.Response[v1.LookupBidResponse], error)
 	// Returns one page of the receipts of a trader's own bids.
 	ListBids(context.Context, *connect.Request[v1.ListBidsRequest]) (*connect.Response[v1.ListBidsResponse], error)
+	// Returns the round at which a reader that was started at a given time has to begin.
+	GetFirstUnopenedRound(context.Context, *connect.Request[v1.GetFirstUnopenedRoundRequest]) (*connect.Response[v1.GetFirstUnopenedRoundResponse], error)
 	// Waits until the round has closed, then shows that a bid hash is or is not in it.
 	GetInclusion(context.Context, *connect.Request[v1.GetInclusionRequest]) (*connect.Response[v1.GetInclusionResponse], error)
 	// Waits until the round has closed. Unlike an inclusion, a root outlasts the retention of its bids.
@@ -126,6 +131,12 @@ func NewBidServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(bidServiceMethods.ByName("ListBids")),
 			connect.WithClientOptions(opts...),
 		),
+		getFirstUnopenedRound: connect.NewClient[v1.GetFirstUnopenedRoundRequest, v1.GetFirstUnopenedRoundResponse](
+			httpClient,
+			baseURL+BidServiceGetFirstUnopenedRoundProcedure,
+			connect.WithSchema(bidServiceMethods.ByName("GetFirstUnopenedRound")),
+			connect.WithClientOptions(opts...),
+		),
 		getInclusion: connect.NewClient[v1.GetInclusionRequest, v1.GetInclusionResponse](
 			httpClient,
 			baseURL+BidServiceGetInclusionProcedure,
@@ -151,12 +162,13 @@ func NewBidServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 
 // bidServiceClient implements BidServiceClient.
 type bidServiceClient struct {
-	submitBids   *connect.Client[v1.SubmitBidsRequest, v1.SubmitBidsResponse]
-	lookupBid    *connect.Client[v1.LookupBidRequest, v1.LookupBidResponse]
-	listBids     *connect.Client[v1.ListBidsRequest, v1.ListBidsResponse]
-	getInclusion *connect.Client[v1.GetInclusionRequest, v1.GetInclusionResponse]
-	getBidRoot   *connect.Client[v1.GetBidRootRequest, v1.GetBidRootResponse]
-	getBidHashes *connect.Client[v1.GetBidHashesRequest, v1.GetBidHashesResponse]
+	submitBids            *connect.Client[v1.SubmitBidsRequest, v1.SubmitBidsResponse]
+	lookupBid             *connect.Client[v1.LookupBidRequest, v1.LookupBidResponse]
+	listBids              *connect.Client[v1.ListBidsRequest, v1.ListBidsResponse]
+	getFirstUnopenedRound *connect.Client[v1.GetFirstUnopenedRoundRequest, v1.GetFirstUnopenedRoundResponse]
+	getInclusion          *connect.Client[v1.GetInclusionRequest, v1.GetInclusionResponse]
+	getBidRoot            *connect.Client[v1.GetBidRootRequest, v1.GetBidRootResponse]
+	getBidHashes          *connect.Client[v1.GetBidHashesRequest, v1.GetBidHashesResponse]
 }
 
 // SubmitBids calls tuvalo.v1.BidService.SubmitBids.
@@ -172,6 +184,11 @@ func (c *bidServiceClient) LookupBid(ctx context.Context, req *connect.Request[v
 // ListBids calls tuvalo.v1.BidService.ListBids.
 func (c *bidServiceClient) ListBids(ctx context.Context, req *connect.Request[v1.ListBidsRequest]) (*connect.Response[v1.ListBidsResponse], error) {
 	return c.listBids.CallUnary(ctx, req)
+}
+
+// GetFirstUnopenedRound calls tuvalo.v1.BidService.GetFirstUnopenedRound.
+func (c *bidServiceClient) GetFirstUnopenedRound(ctx context.Context, req *connect.Request[v1.GetFirstUnopenedRoundRequest]) (*connect.Response[v1.GetFirstUnopenedRoundResponse], error) {
+	return c.getFirstUnopenedRound.CallUnary(ctx, req)
 }
 
 // GetInclusion calls tuvalo.v1.BidService.GetInclusion.
@@ -199,6 +216,8 @@ type BidServiceHandler interface {
 	LookupBid(context.Context, *connect.Request[v1.LookupBidRequest]) (*connect.Response[v1.LookupBidResponse], error)
 	// Returns one page of the receipts of a trader's own bids.
 	ListBids(context.Context, *connect.Request[v1.ListBidsRequest]) (*connect.Response[v1.ListBidsResponse], error)
+	// Returns the round at which a reader that was started at a given time has to begin.
+	GetFirstUnopenedRound(context.Context, *connect.Request[v1.GetFirstUnopenedRoundRequest]) (*connect.Response[v1.GetFirstUnopenedRoundResponse], error)
 	// Waits until the round has closed, then shows that a bid hash is or is not in it.
 	GetInclusion(context.Context, *connect.Request[v1.GetInclusionRequest]) (*connect.Response[v1.GetInclusionResponse], error)
 	// Waits until the round has closed. Unlike an inclusion, a root outlasts the retention of its bids.
@@ -232,6 +251,12 @@ func NewBidServiceHandler(svc BidServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(bidServiceMethods.ByName("ListBids")),
 		connect.WithHandlerOptions(opts...),
 	)
+	bidServiceGetFirstUnopenedRoundHandler := connect.NewUnaryHandler(
+		BidServiceGetFirstUnopenedRoundProcedure,
+		svc.GetFirstUnopenedRound,
+		connect.WithSchema(bidServiceMethods.ByName("GetFirstUnopenedRound")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bidServiceGetInclusionHandler := connect.NewUnaryHandler(
 		BidServiceGetInclusionProcedure,
 		svc.GetInclusion,
@@ -260,6 +285,8 @@ func NewBidServiceHandler(svc BidServiceHandler, opts ...connect.HandlerOption) 
 			bidServiceLookupBidHandler.ServeHTTP(w, r)
 		case BidServiceListBidsProcedure:
 			bidServiceListBidsHandler.ServeHTTP(w, r)
+		case BidServiceGetFirstUnopenedRoundProcedure:
+			bidServiceGetFirstUnopenedRoundHandler.ServeHTTP(w, r)
 		case BidServiceGetInclusionProcedure:
 			bidServiceGetInclusionHandler.ServeHTTP(w, r)
 		case BidServiceGetBidRootProcedure:
@@ -285,6 +312,10 @@ func (UnimplementedBidServiceHandler) LookupBid(context.Context, *connect.Reques
 
 func (UnimplementedBidServiceHandler) ListBids(context.Context, *connect.Request[v1.ListBidsRequest]) (*connect.Response[v1.ListBidsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.BidService.ListBids is not implemented"))
+}
+
+func (UnimplementedBidServiceHandler) GetFirstUnopenedRound(context.Context, *connect.Request[v1.GetFirstUnopenedRoundRequest]) (*connect.Response[v1.GetFirstUnopenedRoundResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.BidService.GetFirstUnopenedRound is not implemented"))
 }
 
 func (UnimplementedBidServiceHandler) GetInclusion(context.Context, *connect.Request[v1.GetInclusionRequest]) (*connect.Response[v1.GetInclusionResponse], error) {
