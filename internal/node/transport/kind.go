@@ -292,7 +292,7 @@ var kindSpecs = [256]kindSpec{
 	KindNeededRounds: {"needed rounds", Bulk, gateways, 4 << 10, 5},
 
 	// The gateways' generations.
-	KindGeneration:          {"generation", Live, gateways, 16 << 10, 4},
+	KindGeneration:          {"generation", Live, gateways, 96 << 10, 4},
 	KindGenerationClaim:     {"generation claim", Bulk, gateways, 8 << 20, 4},
 	KindRevocations:         {"revocations", Bulk, gateways, 8 << 20, 4},
 	KindPullGenerations:     {"pull generations", Bulk, registries, 8 << 20, 4},

@@ -220,11 +220,11 @@ func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull boo
 	generation, fenceTerm := c.learnFromReplica(ctx)
 	requested := c.reserver.requestThrough(c.log.GetClosedRound())
 	c.keyperReserver.requestRounds(requested, false)
+	roster := c.follower.GetChain().GetLatestRoster()
 	request := &peerpb.GenerationRequest{
 		Record: c.getRecord(), ReplicaNumber: generation.Number, ReplicaGroupId: generation.GroupID,
-		ReservedRounds: encodeRounds(uniteRounds(requested, atRisk)), HasAllReservations: isFull,
+		ReservedRounds: c.encodeReportedRounds(roster, uniteRounds(requested, atRisk)), HasAllReservations: isFull,
 	}
-	roster := c.follower.GetChain().GetLatestRoster()
 	answerCount, caughtUpCount, majority, isFenceKept := 0, 0, roster.GetRegistryMajority(), true
 	countsByLifted := map[bool]int{}
 	for answer := range c.callRegistry(ctx, roster, transport.KindGeneration, request) {

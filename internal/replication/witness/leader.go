@@ -85,7 +85,8 @@ func (c *Client) shareConfirmation(ctx context.Context, sent *confirmation) {
 	}
 	<-sent.done
 	if sent.err == nil && c.repeatAfterFetch(ctx, sent) == nil && sent.applied.check(c.getRecord()) == nil {
-		notice.IsComplete, notice.ReservedRounds = true, encodeRounds(sent.reserved)
+		// A gateway confirms the bids for the omitted ranges by itself.
+		notice.IsComplete, notice.ReservedRounds = true, encodeRounds(sent.reserved[:min(len(sent.reserved), shortRangeCount)])
 		c.sendNotice(notice)
 	}
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,18 +26,49 @@ import (
 const (
 	// reservationUnit is the granularity of reservations, and the least by which they are ahead of a bid.
 	reservationUnit = 15 * time.Second
-	// maxRangeCount bounds a set of reservations. Further ranges are joined to the last one.
-	maxRangeCount = 256
+	// maxRangeCount bounds the ranges of rounds in a set of reservations, and separately those of auctions.
+	// Two ranges of rounds start at least three units apart, so it suffices for a schedule of 25 hours.
+	maxRangeCount = 2048
+	// shortRangeCount bounds all ranges in a notice, and in a report to a registry node below longReportWireLevel.
+	shortRangeCount     = 256
+	longReportWireLevel = 6
 	// reservationRetryInterval is that of a probe, which the same bids wait for.
 	reservationRetryInterval = 100 * time.Millisecond
 )
 
+// uniteRounds never joins a round to an auction's key, which would reserve the rest of the schedule.
 func uniteRounds(set, other roundset.Set) roundset.Set {
-	united := set.Union(other)
-	if len(united) <= maxRangeCount {
-		return united
+	return limitRanges(set.Union(other), maxRangeCount)
+}
+
+// limitRanges returns a superset of keys with at most rangeCount ranges of rounds, and as many of auctions.
+func limitRanges(keys roundset.Set, rangeCount int) roundset.Set {
+	if len(keys) <= rangeCount {
+		return keys
 	}
-	return united.Union(roundset.New(united[maxRangeCount-1].First, united.GetHighest()))
+	rounds := setkey.SelectRounds(keys)
+	return fillSmallestGaps(rounds, rangeCount).Union(fillSmallestGaps(keys.Subtract(rounds), rangeCount))
+}
+
+// fillSmallestGaps returns the smallest superset of set with at most rangeCount ranges.
+func fillSmallestGaps(set roundset.Set, rangeCount int) roundset.Set {
+	if len(set) <= rangeCount {
+		return set
+	}
+	gaps := roundset.New(set[0].First, set.GetHighest()).Subtract(set)
+	slices.SortStableFunc(gaps, func(a, b roundset.Range) int { return cmp.Compare(a.Count(), b.Count()) })
+	return set.Union(roundset.CollectRanges(gaps[:len(set)-rangeCount]))
+}
+
+// encodeReportedRounds keeps a report within the size limit of every connected node of roster.
+func (c *Client) encodeReportedRounds(roster *network.Roster, rounds roundset.Set) []uint64 {
+	if slices.ContainsFunc(roster.Registries, func(member network.Member) bool {
+		level := c.runtime.Mesh.GetWireLevel(member.Identity)
+		return level > 0 && level < longReportWireLevel
+	}) {
+		rounds = limitRanges(rounds, shortRangeCount/2)
+	}
+	return encodeRounds(rounds)
 }
 
 func encodeRounds(set roundset.Set) (bounds []uint64) {

@@ -121,7 +121,7 @@ func FuzzMergeRequest(f *testing.F) {
 
 		bounds := request.GetReservedRounds()
 		rounds := decodeRounds(bounds)
-		require.LessOrEqual(t, len(rounds), maxRangeCount)
+		require.LessOrEqual(t, len(rounds), 2*maxRangeCount)
 		for ; len(bounds) >= 2; bounds = bounds[2:] {
 			require.Empty(t, roundset.New(network.Round(bounds[0]), min(network.Round(bounds[1]), roundset.MaxRound)).Subtract(rounds))
 		}
