@@ -12,8 +12,10 @@ import (
 func (g *gateway) reportHistory() {
 	// Before it has caught up, a replica does not know what it lacks.
 	// Operators stop a replaced gateway once its successor is complete, so that also waits for the removal of its vote.
+	// They wipe the next gateway once this one is complete, so it also waits for its own vote.
 	isComplete := func() bool {
-		return g.group.GetStatus().CaughtUp && g.store.IsComplete() &&
+		replica := g.group.GetStatus()
+		return replica.CaughtUp && g.store.IsComplete() && !replicaadmin.LacksVote(g.runtime, g.follower, replica) &&
 			!replicaadmin.HasVotingPredecessor(g.follower.GetChain(), g.group, g.runtime.Self)
 	}
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.HistoryComplete = new(isComplete()) })

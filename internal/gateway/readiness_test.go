@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -77,4 +78,22 @@ func TestGatewayWithoutARegistryMajorityIsNotReady(t *testing.T) {
 	n.waitForProblem(member, "a registry majority", true)
 	reconnect()
 	n.waitUntilReady(member)
+}
+
+func TestWipedGatewayIsNeitherReadyNorCompleteBeforeItVotes(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 3, time.Hour)
+	for _, member := range n.gateways {
+		member.Stop()
+		require.NoError(t, os.RemoveAll(member.Config.DataDirectory))
+		member.Start()
+		wait.Until(t, wait.NewCheck("the readiness of "+member.Name, func() bool {
+			status := member.Server.Runtime.GetStatus()
+			isDone := len(status.GetProblems()) == 0 || status.GetHistoryComplete()
+			// The gauge is read after the status, so a promotion in between cannot fail the test.
+			isVoting := devnettest.RequireRuntimeMetric(t, member.Server.Runtime, "tuvalo_replication_voting") == 1
+			require.True(t, isVoting || !isDone, "%s has no vote, and the status %v", member.Name, status)
+			return len(status.GetProblems()) == 0 && status.GetHistoryComplete()
+		}))
+	}
 }

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,30 +29,70 @@ const boardCopyTimeout = 10 * time.Second
 
 var boardCopyRetries = backoff.Policy{Min: idleInterval, Max: 10 * time.Second}
 
+var (
+	errBoardNotCopied = errors.New("the first attempt has not ended")
+	// errBoardAbsent means that too few keypers have the board, even if all that did not answer have it.
+	errBoardAbsent = errors.New("too few keypers have a copy")
+)
+
+// listLostBoards returns the epochs whose board is needed and is not in the log.
+func (s *server) listLostBoards(sharings *auction.Sharings) []*peerpb.RegistryEpoch {
+	lost := readState(s.machine, (*schedule.State).ListRestoredEpochs)
+	for _, sharing := range sharings.Needed {
+		if s.isLogReplayed.Load() && !s.hasBoard(sharing.Record.Epoch) {
+			lost = append(lost, &peerpb.RegistryEpoch{Epoch: uint64(sharing.Record.Epoch), RosterVersion: sharing.Roster.Version})
+		}
+	}
+	return lost
+}
+
+// checkBoardCopies reports the first board that this node lacks as a problem, or as a warning if waiting for it would not help:
+// if the keyper minimum is lifted, or if it is that of an auction key that no keyper can supply, which stops no round.
+func (s *server) checkBoardCopies() (problem, warning error) {
+	for _, lost := range s.listLostBoards(s.readSharings()) {
+		cause := errBoardNotCopied
+		if results := s.boardCopyResults.Load(); results != nil {
+			if result, isAttempted := (*results)[lost.GetEpoch()]; isAttempted {
+				cause = result
+			}
+		}
+		if cause == nil {
+			continue
+		}
+		wakeup.Signal(s.boardCopyDue)
+		err := fmt.Errorf("the node has not stored the board of epoch %d (%w); start the keypers, and keep their disks until it has", lost.GetEpoch(), cause)
+		if s.keypers.IsLifted() || network.Epoch(lost.GetEpoch()) >= auction.FirstEpoch && errors.Is(cause, errBoardAbsent) {
+			warning = cmp.Or(warning, err)
+		} else {
+			problem = cmp.Or(problem, err)
+		}
+	}
+	return problem, warning
+}
+
 // runBoardCopies stores a board for each restored epoch, until that epoch is erased.
 func (s *server) runBoardCopies(ctx context.Context) error {
 	var completed []*peerpb.RegistryEpoch
 	var completedSharings []auction.NeededSharing
 	haveSameHash := func(a, b auction.NeededSharing) bool { return a.Hash == b.Hash }
 	haveSameEpoch := func(a, b *peerpb.RegistryEpoch) bool { return a.GetEpoch() == b.GetEpoch() }
-	for failureCount, isFirst := 0, true; wakeup.Sleep(ctx, boardCopyRetries.GetDelay(failureCount)); isFirst = false {
-		restored, sharings := readState(s.machine, (*schedule.State).ListRestoredEpochs), s.readSharings()
-		for _, sharing := range sharings.Needed {
-			if s.isLogReplayed.Load() && !s.hasBoard(sharing.Record.Epoch) {
-				restored = append(restored, &peerpb.RegistryEpoch{Epoch: uint64(sharing.Record.Epoch), RosterVersion: sharing.Roster.Version})
-			}
-		}
+	for failureCount, isFirst := 0, true; wakeup.Wait(ctx, s.boardCopyDue, boardCopyRetries.GetDelay(failureCount)); isFirst = false {
+		sharings := s.readSharings()
+		restored := s.listLostBoards(sharings)
 		if !isFirst && failureCount == 0 && slices.EqualFunc(restored, completed, haveSameEpoch) &&
 			slices.EqualFunc(sharings.Needed, completedSharings, haveSameHash) {
 			continue
 		}
-		err := s.eraseBoardCopies(sharings)
+		err, results := s.eraseBoardCopies(sharings), map[uint64]error{}
 		for _, epoch := range restored {
-			err = errors.Join(err, s.copyBoard(ctx, epoch))
+			results[epoch.GetEpoch()] = s.copyBoard(ctx, epoch)
+			err = errors.Join(err, results[epoch.GetEpoch()])
 		}
+		s.boardCopyResults.Store(&results)
 		if err != nil {
 			failureCount++
 			s.runtime.Log.Debug("the boards of the restored epochs are not copied yet", "error", err)
+			wakeup.Sleep(ctx, boardCopyRetries.Min) // Each read of the status signals boardCopyDue.
 		} else {
 			failureCount, completed, completedSharings = 0, restored, sharings.Needed
 		}
@@ -121,7 +162,11 @@ func (s *server) findBoardHolders(
 		return s.runtime.Mesh.Call(ctx, peer, transport.KindBoardCopyHash, request)
 	}
 	holders, requiredCount := map[network.Hash][]network.Identity{}, len(keypers)-committee.Threshold+1
+	denialCount := 0
 	for result := range transport.CallAll(ctx, keypers, fetchHash) {
+		if _, isDenial := errors.AsType[transport.RemoteError](result.Err); isDenial {
+			denialCount++
+		}
 		if result.Err != nil || len(result.Value) != len(network.Hash{}) {
 			continue
 		}
@@ -129,6 +174,9 @@ func (s *server) findBoardHolders(
 		if holders[hash] = append(holders[hash], result.Peer); len(holders[hash]) == requiredCount {
 			return hash, holders[hash], nil
 		}
+	}
+	if len(keypers)-denialCount < requiredCount {
+		return network.Hash{}, nil, fmt.Errorf("epoch %d: %w", epoch, errBoardAbsent)
 	}
 	return network.Hash{}, nil, fmt.Errorf("epoch %d: fewer than %d keypers have the same copy of the board", epoch, requiredCount)
 }

@@ -62,6 +62,9 @@ type server struct {
 	// releasedLock is the lock through which a threshold of the keypers has synced every release.
 	releasedLock  atomic.Uint64
 	isLogReplayed atomic.Bool
+	// boardCopyResults has the last result of copyBoard for each epoch whose board the log lacks.
+	boardCopyResults atomic.Pointer[map[uint64]error]
+	boardCopyDue     chan struct{}
 	// remoteKeypers holds the keypers of the other registry nodes, while this one leads and reaches too few.
 	remoteKeypers atomic.Pointer[map[network.Identity]bool]
 }
@@ -82,7 +85,7 @@ func Setup(runtime *node.Runtime) error {
 	if s.auctions, err = auctionlog.New(runtime.GetHost(), runtime.Data, source); err != nil {
 		return err
 	}
-	s.current = make(chan struct{})
+	s.current, s.boardCopyDue = make(chan struct{}), make(chan struct{}, 1)
 	// A replica that reports itself caught up must already serve every roster and entry that it has applied.
 	if s.machine, err = newMachine(runtime.Chain, s.publishSchedule); err != nil {
 		return err
@@ -212,10 +215,13 @@ func (s *server) fillStatus(status *tuvalov1.NodeStatus) {
 	if readState(s.machine, (*schedule.State).IsRestoring) {
 		status.Problems = append(status.Problems, schedule.ErrRestoring.Error())
 	}
+	if problem, warning := s.checkBoardCopies(); problem != nil {
+		status.Problems = append(status.Problems, problem.Error())
+	} else if warning != nil {
+		status.Warnings = append(status.Warnings, warning.Error())
+	}
 	_, isListed := s.follower.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, s.runtime.Self)
-	if isListed && status.GetRaftState() == "learner" {
-		status.Problems = append(status.Problems, "the replica does not vote yet")
-	} else if isListed && s.group.GetCommitPath().IsLagging {
+	if isListed && status.GetRaftState() != "learner" && s.group.GetCommitPath().IsLagging {
 		status.Problems = append(status.Problems, "the replica lags behind its leader; check its disk and its links")
 	}
 	if s.runtime.Data.IsFull() {

@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Every node keeps a verified copy of what the registry has published. The log can lack some of that: after a
@@ -121,12 +122,19 @@ func (s *server) PrepareRebuild(
 	return [][]byte{command}, err
 }
 
-// ReportRebuild implements replicaadmin.Rebuilder.
-func (s *server) ReportRebuild() *tuvalov1.RecoverGroupResponse {
+// ReportRebuild implements replicaadmin.Rebuilder. Until this node has stored the boards, the keypers have their only copies.
+func (s *server) ReportRebuild(ctx context.Context) *tuvalov1.RecoverGroupResponse {
+	if s.needsRestore() || !s.isLogReplayed.Load() {
+		return nil
+	}
+	// Only a current auction log names every long-term key that needs a board.
+	if _, err := s.auctions.Survey(ctx, network.RoleKeyper); err != nil && !s.keypers.IsLifted() {
+		return nil
+	}
+	if problem, _ := s.checkBoardCopies(); problem != nil {
+		return nil
+	}
 	return readState(s.machine, func(state *schedule.State) *tuvalov1.RecoverGroupResponse {
-		if state.IsRestoring() {
-			return nil
-		}
 		_, last := state.GetScheduleEnd()
 		return &tuvalov1.RecoverGroupResponse{LastScheduledRound: uint64(last)}
 	})

@@ -184,7 +184,7 @@ func (r *Rebuilder) newRecoveryMark() (bidlog.RecoveryMark, error) {
 }
 
 // ReportRebuild implements replicaadmin.Rebuilder.
-func (r *Rebuilder) ReportRebuild() *tuvalov1.RecoverGroupResponse {
+func (r *Rebuilder) ReportRebuild(context.Context) *tuvalov1.RecoverGroupResponse {
 	report, marked := &tuvalov1.RecoverGroupResponse{IncompleteRounds: r.listIncompleteRounds()}, r.Log.GetIncompleteRounds()
 	for _, listed := range r.Auctions.ListAuctions(0, auction.MaxAuctionCount, func(listed *auction.Auction) bool {
 		return len(setkey.SelectClosingRounds(listed, marked)) > 0

@@ -35,7 +35,7 @@ type Rebuilder interface {
 	// The rebuilder of a group with a witness calls claim once, after every step that is likely to fail.
 	PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest, claim ClaimFunc) ([][]byte, error)
 	// ReportRebuild describes the outcome once those commands are applied. It returns nil while work remains.
-	ReportRebuild() *tuvalov1.RecoverGroupResponse
+	ReportRebuild(ctx context.Context) *tuvalov1.RecoverGroupResponse
 }
 
 // Discarder is a Rebuilder whose data can be lost while its group works.
@@ -226,7 +226,7 @@ func (s *recoveryService) RecoverGroup(
 		if s.group.GetGeneration() != generation {
 			return nil, connect.NewError(connect.CodeUnavailable, witness.ErrSuperseded)
 		}
-		if report := s.rebuilder.ReportRebuild(); report != nil {
+		if report := s.rebuilder.ReportRebuild(ctx); report != nil {
 			report.Role, report.SurvivingEntryCount = string(s.runtime.Role), entryCount
 			return connect.NewResponse(report), nil
 		}

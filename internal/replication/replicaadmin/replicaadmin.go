@@ -47,6 +47,9 @@ func Register(runtime *node.Runtime, source *registrysync.Follower, group *repli
 			replica.Waiting = "the node is removed from the roster"
 		}
 		fillStatus(replica, status)
+		if replica.CaughtUp && LacksVote(runtime, source, replica) {
+			status.Problems = append(status.Problems, "the replica does not vote yet")
+		}
 	})
 	// A removed replica hears from no leader, and is retired no sooner than its roster's last epoch is erased.
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -87,6 +90,13 @@ func isInLatestRoster(runtime *node.Runtime, follower *registrysync.Follower) bo
 	chain := follower.GetChain()
 	_, isListed := chain.FindMember(chain.GetLatestRoster(), runtime.Role, runtime.Self)
 	return isListed
+}
+
+// LacksVote reports whether the latest roster lists this node as a voter, and its replica has no vote.
+func LacksVote(runtime *node.Runtime, follower *registrysync.Follower, replica replication.Status) bool {
+	chain := follower.GetChain()
+	member, isListed := chain.FindMember(chain.GetLatestRoster(), runtime.Role, runtime.Self)
+	return isListed && !member.NonVoting && !replica.Voting && !replica.IsLeader
 }
 
 func fillStatus(replica replication.Status, status *tuvalov1.NodeStatus) {
