@@ -113,6 +113,8 @@ type Outcome struct {
 
 	request       *request
 	bidsPerSecond uint32
+	// isEnrolled is set if the trader that the bid names is known to be enrolled, and isVerified once that trader's signature is checked.
+	isEnrolled, isVerified bool
 	// heldAt is when the sequencer received the bid.
 	heldAt time.Time
 }
@@ -198,7 +200,7 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 		if outcome := &outcomes[i]; outcome.Verdict == 0 {
 			key := flowKey{client: client}
 			// Anyone can make up identities, so all that are not enrolled share one flow.
-			if enrolments.isEnrolled(a.Log, outcome.Sealed.Trader) {
+			if outcome.isEnrolled = enrolments.isEnrolled(a.Log, outcome.Sealed.Trader); outcome.isEnrolled {
 				key.trader = outcome.Sealed.Trader
 			}
 			groups[key] = append(groups[key], outcome)

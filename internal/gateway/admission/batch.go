@@ -100,6 +100,7 @@ func (a *Admitter) checkBids(outcomes []*Outcome) {
 	points, hasValidPoint := a.points.decodePoints(bids)
 	for i, outcome := range outcomes {
 		outcome.Hash, outcome.Point = outcome.Sealed.ComputeHash(), points[i]
+		outcome.isVerified = signatureErrors[i] == nil
 		if err := signatureErrors[i]; err != nil {
 			outcome.decide(bidlog.VerdictBadSignature, err.Error())
 		} else if !hasValidPoint[i] {
@@ -132,6 +133,10 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 	}
 	var err error
 	if isCurrent {
+		enrolments := enrolmentCache{}
+		for _, outcome := range outcomes {
+			outcome.isEnrolled = enrolments.isEnrolled(b.Log, outcome.Sealed.Trader)
+		}
 		err = b.applyStatuses(outcomes)
 	} else {
 		outcomes, err = b.applyStaleStatuses(ctx, outcomes)

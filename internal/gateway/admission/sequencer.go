@@ -21,8 +21,10 @@ const (
 	holdCheckInterval = 5 * time.Millisecond
 	// sessionIdleTimeout is how long a session without bids is remembered at least.
 	sessionIdleTimeout = 2 * batchTimeout
-	// maxRefusalCount bounds the refusals that are remembered, because a shed bid's signature is unchecked.
-	maxRefusalCount = 1 << 18
+	// maxRefusalCount bounds the refusals that are remembered. Each trader has reservedRefusalCount beyond that,
+	// so that neither another trader nor shed bids, which anyone can forge, make its bids wait for holdTimeout.
+	maxRefusalCount      = 1 << 18
+	reservedRefusalCount = 1 << 10
 )
 
 // sequencer proposes each session's bids in their order, without waiting for commits. Requests and batches overtake each
@@ -36,13 +38,21 @@ type sequencer struct {
 	// waiting is the subset of sessions that has held bids.
 	sessions, waiting map[bidlog.SessionKey]*sessionState
 	refusalCount      int
+	// verifiedCounts has each trader's part of refusalCount, without the shed bids.
+	verifiedCounts map[network.Identity]int
+}
+
+type refusal struct {
+	// predecessor is inherited by the refused bid's successor.
+	predecessor uint64
+	isVerified  bool
 }
 
 type sessionState struct {
 	// proposedNumber is the last bid that is expected to be stored, and storedNumber the last that is known to be.
 	proposedNumber, storedNumber uint64
-	// refused maps the number of each bid that this gateway has refused to its predecessor, which its successor inherits.
-	refused map[uint64]uint64
+	// refused has the number of each bid that this gateway has refused as a key.
+	refused map[uint64]refusal
 	// held ascends by number. Its bids have passed their probe and have their budgets reserved.
 	held []*Outcome
 	// isTaken is set while a batch has bids of the session that it has not proposed yet.
@@ -54,6 +64,7 @@ func newSequencer() *sequencer {
 	return &sequencer{
 		changed:  make(chan struct{}, 1),
 		sessions: map[bidlog.SessionKey]*sessionState{}, waiting: map[bidlog.SessionKey]*sessionState{},
+		verifiedCounts: map[network.Identity]int{},
 	}
 }
 
@@ -61,7 +72,7 @@ func newSequencer() *sequencer {
 func (s *sequencer) getSession(key bidlog.SessionKey) *sessionState {
 	state := s.sessions[key]
 	if state == nil {
-		state = &sessionState{refused: map[uint64]uint64{}}
+		state = &sessionState{refused: map[uint64]refusal{}}
 		s.sessions[key] = state
 	}
 	state.usedAt = time.Now()
@@ -69,15 +80,23 @@ func (s *sequencer) getSession(key bidlog.SessionKey) *sessionState {
 }
 
 // resolvePredecessor skips the refused bids from number down, and returns 0 if no earlier bid is outstanding.
-func (s *sessionState) resolvePredecessor(number uint64) uint64 {
-	for number > s.storedNumber {
-		predecessor, isRefused := s.refused[number]
+// It compresses the path, because the sender chooses the length of a chain, and every batch waits for the mutex.
+func (s *sessionState) resolvePredecessor(number uint64) (resolved uint64) {
+	for resolved = number; resolved > s.storedNumber; {
+		refused, isRefused := s.refused[resolved]
 		if !isRefused {
-			return number
+			break
 		}
-		number = predecessor
+		resolved = refused.predecessor
 	}
-	return 0
+	for number != resolved {
+		refused := s.refused[number]
+		s.refused[number], number = refusal{resolved, refused.isVerified}, refused.predecessor
+	}
+	if resolved <= s.storedNumber {
+		return 0
+	}
+	return resolved
 }
 
 // takeReady removes the first held bids that can be proposed in one entry.
@@ -157,30 +176,44 @@ func (s *sequencer) signalIfWaiting(state *sessionState) {
 
 // recordVerdict takes each verdict on an ordered bid, and 0 for a bid whose request has failed.
 func (s *sequencer) recordVerdict(outcome *Outcome, verdict bidlog.Verdict) {
-	position := outcome.Position
-	if position.Number == 0 || outcome.Sealed == nil || verdict == bidlog.VerdictBadSignature {
+	position, wasHeld := outcome.Position, !outcome.heldAt.IsZero()
+	// A bid that has not reached the queue as an enrolled trader's has no successor that could be stored.
+	isRefused := outcome.isEnrolled && !verdict.IsStored() &&
+		verdict != 0 && verdict != bidlog.VerdictPredecessorMissing && verdict != bidlog.VerdictBadSignature
+	if position.Number == 0 || !isRefused && !wasHeld && !verdict.IsStored() {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isRepeated := verdict == 0 || verdict == bidlog.VerdictPredecessorMissing
-	if !verdict.IsStored() && !isRepeated && s.refusalCount >= maxRefusalCount {
-		return
+	key := outcome.GetSessionKey()
+	if isRefused && s.refusalCount >= maxRefusalCount && (!outcome.isVerified || s.verifiedCounts[key.Trader] >= reservedRefusalCount) {
+		if isRefused = false; !wasHeld {
+			return
+		}
 	}
-	state := s.getSession(outcome.GetSessionKey())
+	state := s.getSession(key)
 	defer s.signalIfWaiting(state)
 	if verdict.IsStored() {
 		state.storedNumber = max(state.storedNumber, position.Number)
 		return
 	}
 	// The log will refuse the successors that are proposed already. Further ones must wait for the repetitions of those.
-	if position.Number <= state.proposedNumber && !outcome.heldAt.IsZero() && verdict != bidlog.VerdictOvertaken {
+	if position.Number <= state.proposedNumber && wasHeld && verdict != bidlog.VerdictOvertaken {
 		state.proposedNumber = position.Predecessor
 	}
-	if !isRepeated {
-		s.refusalCount -= len(state.refused)
-		state.refused[position.Number] = state.resolvePredecessor(position.Predecessor)
-		s.refusalCount += len(state.refused)
+	if isRefused {
+		added := refusal{state.resolvePredecessor(position.Predecessor), outcome.isVerified}
+		if _, isKnown := state.refused[position.Number]; !isKnown {
+			s.countRefusal(key.Trader, added)
+		}
+		state.refused[position.Number] = added
+	}
+}
+
+// countRefusal requires the mutex.
+func (s *sequencer) countRefusal(trader network.Identity, refused refusal) {
+	if s.refusalCount++; refused.isVerified {
+		s.verifiedCounts[trader]++
 	}
 }
 
@@ -220,13 +253,16 @@ func (s *sequencer) pruneSessions() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.refusalCount = 0
+	clear(s.verifiedCounts)
 	for key, state := range s.sessions {
 		if len(state.held) == 0 && !state.isTaken && time.Since(state.usedAt) > sessionIdleTimeout {
 			delete(s.sessions, key)
 			continue
 		}
-		maps.DeleteFunc(state.refused, func(number, _ uint64) bool { return number <= state.storedNumber })
-		s.refusalCount += len(state.refused)
+		maps.DeleteFunc(state.refused, func(number uint64, _ refusal) bool { return number <= state.storedNumber })
+		for _, refused := range state.refused {
+			s.countRefusal(key.Trader, refused)
+		}
 	}
 }
 
