@@ -6,7 +6,7 @@
 //
 //   - A lookup outlives the dial that started it, and its result is kept. Every dial asks again, but
 //     waits only briefly before it uses the kept addresses, so a slow or dead DNS delays no known host.
-//   - A late lookup is hedged at the other nameservers (lookup.go).
+//   - A late lookup is hedged at the other nameservers. Their addresses are tried, but only the first one's replace any (lookup.go).
 //   - Addresses are tried in parallel with staggered starts, as in RFC 8305. One that has failed is tried last (host.go).
 //
 // A kept address may have passed to another owner, so the caller must authenticate the remote end.
@@ -70,7 +70,7 @@ func (d *Dialer) DialContext(ctx context.Context, protocol, address string) (net
 	if _, isKnown := target.selectAddress(nil); isKnown {
 		timeout = staleDelay
 	}
-	wakeup.Wait(ctx, pending.done, timeout)
+	wakeup.Wait(ctx, pending.hasAnswer, timeout)
 	conn, err := raceAddresses(ctx, target, pending, func(ctx context.Context, ip netip.Addr) (net.Conn, error) {
 		return d.connect(ctx, protocol, net.JoinHostPort(ip.String(), port))
 	})

@@ -193,18 +193,48 @@ func TestRefusalDoesNotWaitForADeadNameserver(t *testing.T) {
 	})
 }
 
-func TestFallbackNameserverCannotFailALookup(t *testing.T) {
+// The first nameserver has a zone's private view and is slow. The fallback has the public one.
+func TestFallbackNameserverCannotOverruleTheFirst(t *testing.T) {
+	const privateDelay = 700 * time.Millisecond
+	for name, publicRecords := range map[string][]string{"no such host": nil, "dead address": {"192.0.2.10"}, "refusing address": {refusingIP}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(lookupTimeout)
+				private := &fakeNetwork{records: []string{liveIP}, getDelay: newConstantDelay(privateDelay)}
+				public := &fakeNetwork{records: publicRecords, getDelay: newConstantDelay(0)}
+				d := New(nil)
+				d.connect, d.resolve = private.connect, func(ctx context.Context, name string, q query) ([]netip.Addr, error) {
+					if q.skippedCount > 0 {
+						return public.resolve(ctx, name, q)
+					}
+					return private.resolve(ctx, name, q)
+				}
+				for _, expected := range []time.Duration{privateDelay, staleDelay, staleDelay} {
+					ctx, cancel := context.WithTimeout(t.Context(), dialTimeout)
+					startedAt := time.Now()
+					_, err := d.DialContext(ctx, "tcp", "node.test:7400")
+					cancel()
+					require.NoError(t, err)
+					require.Equal(t, expected, time.Since(startedAt))
+					time.Sleep(lookupTimeout)
+					require.Equal(t, []netip.Addr{netip.MustParseAddr(liveIP)}, d.getHost("node.test:7400").addresses)
+				}
+			})
+		})
+	}
+}
+
+func TestNameThatTheFirstNameserverDeniesKeepsNoFallbackAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		private := &fakeNetwork{records: []string{liveIP}, getDelay: newConstantDelay(2 * time.Second)}
-		public := &fakeNetwork{getDelay: newConstantDelay(0)}
-		addresses, err := resolveHedged(func(ctx context.Context, name string, q query) ([]netip.Addr, error) {
+		private, public := &fakeNetwork{getDelay: newConstantDelay(time.Second)}, &fakeNetwork{records: []string{liveIP}, getDelay: newConstantDelay(0)}
+		target := &host{}
+		<-target.startLookup(func(ctx context.Context, name string, q query) ([]netip.Addr, error) {
 			if q.skippedCount > 0 {
 				return public.resolve(ctx, name, q)
 			}
 			return private.resolve(ctx, name, q)
-		}, "node.test")
-		require.NoError(t, err)
-		require.Len(t, addresses, 1)
+		}, "node.test").done
+		require.Empty(t, target.addresses)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 // host holds what is known about one name and port. It is safe for concurrent use.
 type host struct {
 	mutex sync.Mutex
-	// addresses are those of the last successful lookup, in the order in which a dial tries them.
+	// addresses are those of the last successful lookup and the fallback of the running one, in the order in which a dial tries them.
 	addresses []netip.Addr
 	// pending is nil unless a lookup runs.
 	pending *lookup
@@ -22,6 +22,11 @@ type lookup struct {
 	// done is closed once err is set, and the host has the addresses.
 	done chan struct{}
 	err  error
+	// hasAnswer is closed after done, or as soon as the host has a fallback nameserver's addresses.
+	hasAnswer    chan struct{}
+	signalAnswer func()
+	// fallback lists the addresses that the host has only from a fallback nameserver.
+	fallback []netip.Addr
 }
 
 func (l *lookup) isDone() bool {
@@ -46,27 +51,43 @@ func (h *host) startLookup(resolve resolveFunc, name string) *lookup {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.pending == nil {
-		h.pending = &lookup{done: make(chan struct{})}
-		go func() { h.finishLookup(resolveHedged(resolve, name)) }()
+		hasAnswer := make(chan struct{})
+		h.pending = &lookup{done: make(chan struct{}), hasAnswer: hasAnswer, signalAnswer: sync.OnceFunc(func() { close(hasAnswer) })}
+		go func() { h.finishLookup(resolveHedged(resolve, name, h.addFallback)) }()
 	}
 	return h.pending
 }
 
-// finishLookup keeps the order of the addresses that remain. After an error it keeps them all, because
+// addAddresses requires the mutex. It returns the addresses that were unknown.
+func (h *host) addAddresses(resolved []netip.Addr) (added []netip.Addr) {
+	for _, ip := range resolved {
+		if !slices.Contains(h.addresses, ip) {
+			h.addresses, added = append(h.addresses, ip), append(added, ip)
+		}
+	}
+	return added
+}
+
+// addFallback lets dials try resolved after the kept addresses, until the running lookup ends.
+func (h *host) addFallback(resolved []netip.Addr) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.pending.fallback = h.addAddresses(resolved)
+	h.pending.signalAnswer()
+}
+
+// finishLookup keeps the order of the addresses that remain. After an error it keeps the earlier ones, because
 // a name that has vanished from a broken zone cannot be told from one that was removed on purpose.
 func (h *host) finishLookup(resolved []netip.Addr, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if err == nil {
-		h.addresses = slices.DeleteFunc(h.addresses, func(ip netip.Addr) bool { return !slices.Contains(resolved, ip) })
-		for _, ip := range resolved {
-			if !slices.Contains(h.addresses, ip) {
-				h.addresses = append(h.addresses, ip)
-			}
-		}
-	}
+	h.addresses = slices.DeleteFunc(h.addresses, func(ip netip.Addr) bool {
+		return !slices.Contains(resolved, ip) && (err == nil || slices.Contains(h.pending.fallback, ip))
+	})
+	h.addAddresses(resolved)
 	h.pending.err = err
 	close(h.pending.done)
+	h.pending.signalAnswer()
 	h.pending = nil
 }
 

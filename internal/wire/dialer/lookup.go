@@ -36,12 +36,13 @@ var hedgedQueries = []query{
 	{"ip4", 0, true}, // A firewall drops AAAA queries.
 }
 
-// resolveHedged returns the first addresses that any of hedgedQueries finds. Only the first
-// query can fail the lookup, because a fallback nameserver may not know a private zone.
-func resolveHedged(resolve resolveFunc, name string) ([]netip.Addr, error) {
+// resolveHedged returns what the system's resolver would: the answer of the first nameserver that works. A later nameserver may
+// have another view of the zone, so its addresses only go to onFallback, unless the first query fails without denying the name.
+func resolveHedged(resolve resolveFunc, name string, onFallback func([]netip.Addr)) ([]netip.Addr, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
 	type answer struct {
+		query
 		addresses []netip.Addr
 		err       error
 	}
@@ -52,12 +53,24 @@ func resolveHedged(resolve resolveFunc, name string) ([]netip.Addr, error) {
 				return
 			}
 			if addresses, err := resolve(ctx, name, q); err == nil || !q.isHedge {
-				answers <- answer{addresses, err}
+				answers <- answer{q, addresses, err}
 			}
 		}()
 	}
-	first := <-answers
-	return first.addresses, first.err
+	var fallback []netip.Addr
+	for {
+		var dnsError *net.DNSError
+		switch next := <-answers; {
+		case next.skippedCount > 0 && fallback == nil:
+			fallback = next.addresses
+			onFallback(fallback)
+		case next.skippedCount > 0:
+		case next.err != nil && fallback != nil && (!errors.As(next.err, &dnsError) || !dnsError.IsNotFound):
+			return fallback, nil
+		default:
+			return next.addresses, next.err
+		}
+	}
 }
 
 func resolveQuery(ctx context.Context, name string, q query) ([]netip.Addr, error) {
