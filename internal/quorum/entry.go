@@ -73,39 +73,3 @@ func computeDigest(networkID network.Hash, e *entry) network.Hash {
 	}
 	return builder.Sum()
 }
-
-// selectTrusted returns each entry of group in answers once, if a member has signed it or more keypers return it than may be lying.
-func (c *Client) selectTrusted(committee *network.Roster, group Group, answers []*peerpb.QuorumResponse) (trusted []*entry) {
-	type copyKey struct {
-		digest    network.Hash
-		signature network.Signature
-	}
-	type tally struct {
-		count, lastAnswerIndex int
-		isTrusted              bool
-	}
-	tallies := map[copyKey]*tally{}
-	for answerIndex, answer := range answers {
-		// No correct keyper has more entries, and each costs a signature check.
-		for _, e := range answer.GetEntries()[:min(len(answer.GetEntries()), maxRegisterCount*maxEntryCount)] {
-			if checkEntry(e) != nil || Group(e.GetGroup()) != group {
-				continue
-			}
-			key, signer := copyKey{computeDigest(c.networkID, e), network.Signature(e.GetSignature())}, network.Identity(e.GetSigner())
-			if tallies[key] == nil {
-				tallies[key] = &tally{lastAnswerIndex: -1}
-			}
-			copies := tallies[key]
-			if copies.isTrusted || copies.lastAnswerIndex == answerIndex {
-				continue
-			}
-			copies.count, copies.lastAnswerIndex = copies.count+1, answerIndex
-			copies.isTrusted = copies.count >= getMinimum(committee) ||
-				copies.count == 1 && c.topology.IsMember(group, signer) && signer.Verify(key.digest, key.signature)
-			if copies.isTrusted {
-				trusted = append(trusted, e)
-			}
-		}
-	}
-	return trusted
-}

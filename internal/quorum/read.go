@@ -27,8 +27,7 @@ func (c *Client) fetchEntries(ctx context.Context, serving *network.Roster, pred
 	if err != nil {
 		return nil, err
 	}
-	group := Group(request.GetQuery().GetGroup())
-	entries := c.selectTrusted(serving, group, answers)
+	entries := c.selectTrusted(serving, answers)
 	for _, committee := range predecessors {
 		copierCount := 0
 		for _, answer := range answers {
@@ -44,7 +43,7 @@ func (c *Client) fetchEntries(ctx context.Context, serving *network.Roster, pred
 		if err != nil {
 			return entries, fmt.Errorf("read the previous committee, of roster version %d: %w", committee.Version, err)
 		}
-		entries = append(entries, c.selectTrusted(committee, group, earlier)...)
+		entries = append(entries, c.selectTrusted(committee, earlier)...)
 	}
 	return entries, nil
 }
@@ -71,7 +70,7 @@ func (c *Client) collectAnswers(ctx context.Context, committee, serving *network
 	var answers []*peerpb.QuorumResponse
 	var cause error
 	unreadableCount := 0
-	for result := range transport.CallAll(ctx, keypers, transport.NewCall[peerpb.QuorumResponse](c.mesh, transport.KindRegister, request)) {
+	for result := range transport.CallAll(ctx, keypers, c.newCall(request)) {
 		err := result.Err
 		switch {
 		case errors.Is(err, transport.ErrUnsupportedKind):

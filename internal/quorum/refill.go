@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -18,6 +19,17 @@ const (
 	handoverName = "handover"
 )
 
+// copyEntry is addEntry, unless that would make this keyper's answers too large for any reader.
+func (s *storage) copyEntry(added *entry) (isHeld bool) {
+	s.mutex.Lock()
+	isHeld = s.table.fitsAnswer(added)
+	s.mutex.Unlock()
+	if isHeld {
+		s.addEntry(added)
+	}
+	return isHeld
+}
+
 // copyEntries returns once this keyper has synced every entry that the committees have confirmed.
 func (s *Store) copyEntries(ctx context.Context, serving *network.Roster, predecessors []*network.Roster) error {
 	rosterVersion := s.client.topology.GetRosterVersion()
@@ -27,8 +39,12 @@ func (s *Store) copyEntries(ctx context.Context, serving *network.Roster, predec
 			query.KnownVersions = append(query.KnownVersions, held.GetVersion())
 		}
 		entries, err := s.client.fetchEntries(ctx, serving, predecessors, &peerpb.QuorumRequest{Query: query})
-		for _, e := range entries {
-			s.storage.addEntry(e)
+		// Replayed entries have few copies, so they are the ones that do not fit.
+		for _, e := range slices.Backward(entries) {
+			// After a start the peers still have the entry, but after a handover nobody might.
+			if !s.storage.copyEntry(e) && len(predecessors) > 0 {
+				err = cmp.Or(err, newFullError(e))
+			}
 		}
 		if err != nil {
 			return err

@@ -225,7 +225,7 @@ func (r *Register[T]) sendWrite(ctx context.Context, committee *network.Roster, 
 	if request.GetAwaitsSync() {
 		durability = Synced
 	}
-	send := transport.NewCall[peerpb.QuorumResponse](r.client.mesh, transport.KindRegister, request)
+	send := r.client.newCall(request)
 	received := make(chan *peerpb.QuorumResponse, len(committee.Keypers))
 	err := confirm(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
 		answer, err := send(ctx, keyper)
@@ -255,7 +255,7 @@ func (r *Register[T]) sendWrite(ctx context.Context, committee *network.Roster, 
 		answers = append(answers, answer)
 	}
 	// Also after a failure: a full register has returned its entries, and the next write replaces them.
-	r.mergeEntries(r.client.selectTrusted(committee, r.config.Group, answers))
+	r.mergeEntries(r.client.selectTrusted(committee, answers))
 	r.spacing.Store(int64(selectSpacing(committee, answers)))
 	return err
 }

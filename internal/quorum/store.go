@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -87,7 +88,7 @@ func (s *Store) checkRequest(caller network.Identity, request *peerpb.QuorumRequ
 func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload []byte) ([]byte, error) {
 	request := &peerpb.QuorumRequest{}
 	// Unknown fields would be stored, and escape the bounds.
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, request); err != nil {
+	if err := protolimit.Unmarshal(payload, request); err != nil {
 		return nil, err
 	}
 	if err := s.checkRequest(caller, request); err != nil {

@@ -1,7 +1,10 @@
 package quorum
 
 import (
+	"bytes"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
@@ -11,6 +14,8 @@ const (
 	maxRegisterCount = 4
 	maxEntryCount    = 2 * maxVersionCount
 	maxRegisterSize  = 2 * MaxValueSize
+	// maxRefilledSize bounds a register's encoding in a refill. It exceeds maxRegisterSize, because correct keypers hold different entries.
+	maxRefilledSize = 1000 << 10
 )
 
 // heldEntry is an entry with the number of the change that added it.
@@ -49,13 +54,31 @@ func (t *table) addEntry(added *entry, isBounded bool) (changeNumber uint64) {
 	return t.changeCount
 }
 
+func matchesQuery(query *peerpb.QuorumQuery, e *entry) bool {
+	return bytes.Equal(query.GetGroup(), e.GetGroup()) && slices.Contains([]string{"", e.GetName()}, query.GetName()) &&
+		!includesVersion(query.GetKnownVersions(), e.GetVersion())
+}
+
+// fitsAnswer reports whether the register of added would still fit its part of one response with added.
+func (t *table) fitsAnswer(added *entry) bool {
+	count, size := 1, proto.Size(added)
+	for _, held := range t.registers[Group(added.GetGroup())][added.GetName()] {
+		if includesValue(held.entry, added.GetVersion()) {
+			return true
+		} else if !includesValue(added, held.GetVersion()) {
+			count, size = count+1, size+proto.Size(held.entry)
+		}
+	}
+	return count <= maxEntryCount && size <= maxRefilledSize
+}
+
 func (t *table) findEntries(query *peerpb.QuorumQuery) (entries []*entry) {
 	if len(query.GetGroup()) != len(Group{}) {
 		return nil
 	}
-	for name, register := range t.registers[Group(query.GetGroup())] {
+	for _, register := range t.registers[Group(query.GetGroup())] {
 		for _, held := range register {
-			if slices.Contains([]string{"", name}, query.GetName()) && !includesVersion(query.GetKnownVersions(), held.GetVersion()) {
+			if matchesQuery(query, held.entry) {
 				entries = append(entries, held.entry)
 			}
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -83,14 +84,18 @@ func (f *fetcher) forgetHead(peer network.Identity) {
 	delete(f.heads, peer)
 }
 
-// listSources returns the connected peers that claim a higher head, in random order.
-func (f *fetcher) listSources() []network.Identity {
-	peers, index := f.follower.ListPeers(network.Roles...), f.local.GetIndex()
+// listSources returns the connected peers that claim a higher head, in random order, registry nodes first.
+func (f *fetcher) listSources() (sources []network.Identity) {
+	groups := [][]network.Identity{f.follower.ListPeers(network.RoleRegistry), f.follower.ListPeers(network.RoleKeyper, network.RoleGateway)}
+	index := f.local.GetIndex()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	peers = slices.DeleteFunc(peers, func(peer network.Identity) bool { return f.heads[peer] <= index || !f.host.Mesh.IsConnected(peer) })
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return peers
+	for _, peers := range groups {
+		peers = slices.DeleteFunc(peers, func(peer network.Identity) bool { return f.heads[peer] <= index || !f.host.Mesh.IsConnected(peer) })
+		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		sources = append(sources, peers...)
+	}
+	return sources
 }
 
 func (f *fetcher) run(ctx context.Context) error {
@@ -102,7 +107,7 @@ func (f *fetcher) run(ctx context.Context) error {
 		f.local.View(func(*auction.State) { isReplayed = f.local.isReplayed() })
 		if sources := f.listSources(); len(sources) == 0 && isReplayed {
 			wakeup.Wait(ctx, f.wake, announceInterval)
-		} else if len(sources) == 0 || f.fetchBatch(ctx, sources) != nil {
+		} else if len(sources) == 0 || f.fetchBatch(ctx) != nil {
 			// The delay also bounds the fetches that a false head causes.
 			wakeup.Sleep(ctx, retryDelay)
 		}
@@ -111,11 +116,11 @@ func (f *fetcher) run(ctx context.Context) error {
 }
 
 // fetchBatch returns nil once the head has advanced.
-func (f *fetcher) fetchBatch(ctx context.Context, sources []network.Identity) error {
+func (f *fetcher) fetchBatch(ctx context.Context) error {
 	callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	head := &peerpb.AuctionHead{Index: f.local.GetIndex()}
-	return registrysync.CallAny(callContext, f.host.Mesh, sources, transport.KindAuctionFetch, head, registrysync.HedgeDelay,
+	return registrysync.CallAnyListed(callContext, f.host.Mesh, f.listSources, transport.KindAuctionFetch, head, registrysync.HedgeDelay,
 		func(peer network.Identity, response []byte) error {
 			hasRosters, err := f.appendBatch(ctx, response)
 			if f.local.GetIndex() > head.GetIndex() {
@@ -131,7 +136,7 @@ func (f *fetcher) fetchBatch(ctx context.Context, sources []network.Identity) er
 // appendBatch takes an encoded peerpb.AuctionRecords. hasRosters is false if a record names a roster that this node lacks.
 func (f *fetcher) appendBatch(ctx context.Context, encoded []byte) (hasRosters bool, err error) {
 	var batch peerpb.AuctionRecords
-	if err := proto.Unmarshal(encoded, &batch); err != nil {
+	if err := protolimit.Unmarshal(encoded, &batch); err != nil {
 		return true, err
 	}
 	records, hasRosters := make([]*auction.Certificate, len(batch.GetRecords())), true

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -195,6 +196,40 @@ func TestFalseHeadsStopNeitherVotesNorReads(t *testing.T) {
 	defer cancel()
 	require.NoError(t, reader.WaitCurrent(ctx))
 	require.EqualValues(t, 5, reader.GetIndex())
+}
+
+func TestSilentSourceDelaysNoRecord(t *testing.T) {
+	for name, sourceIndex := range map[string]int{"from a registry node": leaderIndex, "from a keyper": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t)
+			reader, liar, source := n.nodes[0], n.nodes[3], n.nodes[sourceIndex]
+			for _, member := range []*testNode{reader, source} {
+				wait.Until(t, wait.NewCheck("the records are fetched", func() bool { return member.log.GetIndex() == uint64(len(n.source.Records)) }))
+			}
+			isCalled, hasEnded := make(chan struct{}), atomic.Bool{}
+			signalCall := sync.OnceFunc(func() { close(isCalled) })
+			for _, member := range n.nodes {
+				member.mesh.HandleCall(transport.KindAuctionFetch, func(ctx context.Context, caller network.Identity, request []byte) ([]byte, error) {
+					switch {
+					case member == liar:
+						signalCall()
+						<-ctx.Done()
+						return nil, ctx.Err()
+					case caller != reader.Member.Identity:
+						return nil, transport.ErrNotConnected
+					}
+					return member.log.fetcher.serveFetch(ctx, caller, request)
+				})
+			}
+			// The attempt that calls the liar cannot end before this timer, unless another source answers it.
+			defer time.AfterFunc(fetchTimeout, func() { hasEnded.Store(true) }).Stop()
+			liar.Broadcast([]network.Identity{reader.Member.Identity}, transport.KindAuctionHead, &peerpb.AuctionHead{Index: math.MaxUint64})
+			<-isCalled
+			require.NoError(t, source.log.Append(t.Context(), n.newConflictingRecords()[0]))
+			wait.Until(t, wait.NewCheck("the records are fetched", func() bool { return reader.log.GetIndex() == source.log.GetIndex() }))
+			require.False(t, hasEnded.Load(), "the record waited for the timeout of the silent source")
+		})
+	}
 }
 
 func TestReadSharesNoQueryThatStartedBeforeIt(t *testing.T) {

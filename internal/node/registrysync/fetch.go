@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,7 +23,7 @@ const (
 	HedgeDelay  = 200 * time.Millisecond
 	callTimeout = 10 * time.Second
 	retryDelay  = 100 * time.Millisecond
-	// maxCandidateCount bounds the peers of one fetch.
+	// maxCandidateCount bounds the peers of a fetch that no head has announced.
 	maxCandidateCount = 8
 	maxDemandCount    = 64
 )
@@ -41,6 +40,20 @@ func CallAny(
 	hedgeDelay time.Duration,
 	accept func(peer network.Identity, response []byte) error,
 ) error {
+	return CallAnyListed(ctx, mesh, func() []network.Identity { return peers }, kind, request, hedgeDelay, accept)
+}
+
+// CallAnyListed is CallAny for peers that announce what they have. The first to do so may
+// be lying or have lost power since, so those that listPeers returns later join the attempt.
+func CallAnyListed(
+	ctx context.Context,
+	mesh *transport.Mesh,
+	listPeers func() []network.Identity,
+	kind transport.Kind,
+	request proto.Message,
+	hedgeDelay time.Duration,
+	accept func(peer network.Identity, response []byte) error,
+) error {
 	encoded, err := proto.Marshal(request)
 	if err != nil {
 		return err
@@ -51,7 +64,7 @@ func CallAny(
 		return mesh.Call(ctx, peer, kind, encoded)
 	}
 	err = fmt.Errorf("%s: no peer is available", kind)
-	for result := range transport.CallHedged(ctx, peers, hedgeDelay, call) {
+	for result := range transport.CallListed(ctx, listPeers, hedgeDelay, call) {
 		if err = result.Err; err == nil {
 			err = accept(result.Peer, result.Value)
 		}
@@ -62,7 +75,7 @@ func CallAny(
 	return err
 }
 
-// selectCandidates returns some of the connected peers in random order, registry nodes first.
+// selectCandidates returns the connected peers in random order, registry nodes first.
 func (f *Follower) selectCandidates(peers []network.Identity) []network.Identity {
 	var registries, others []network.Identity
 	for _, index := range rand.Perm(len(peers)) {
@@ -74,23 +87,22 @@ func (f *Follower) selectCandidates(peers []network.Identity) []network.Identity
 			others = append(others, peer)
 		}
 	}
-	candidates := append(registries, others...)
-	return candidates[:min(len(candidates), maxCandidateCount)]
+	return append(registries, others...)
 }
 
-// fetchUpdate imports the responses of candidates until isDone accepts one's entries.
+// fetchUpdate imports the responses of the candidates until isDone accepts one's entries.
 func (f *Follower) fetchUpdate(
 	ctx context.Context,
-	candidates []network.Identity,
+	listCandidates func() []network.Identity,
 	request *peerpb.ScheduleRequest,
 	isDone func([]*network.ScheduleEntry) bool,
 ) bool {
 	request.OmitRepeatedEpochs = true
 	f.addHashes(request.GetHead())
-	err := CallAny(
+	err := CallAnyListed(
 		ctx,
 		f.config.Mesh,
-		candidates,
+		listCandidates,
 		transport.KindScheduleFetch,
 		request,
 		HedgeDelay,
@@ -127,22 +139,16 @@ func (f *Follower) parseUpdate(peer network.Identity, response []byte) (*peerpb.
 	return update, nil
 }
 
-// fetchAfterHead reports whether one of candidates has supplied what follows own. It gives up once a registry node
-// outside ahead has announced a newer head too, because the first to announce one may have lost power since.
-func (f *Follower) fetchAfterHead(ctx context.Context, own *peerpb.ScheduleHead, ahead, candidates []network.Identity) bool {
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	isNewSource := func(peer network.Identity) bool { return f.isRegistry(peer) && !slices.Contains(ahead, peer) }
-	watcher.Go(func() {
-		for wakeup.Sleep(ctx, HedgeDelay) {
-			if slices.ContainsFunc(f.heads.listPeersAhead(own), isNewSource) {
-				cancel()
-			}
-		}
-	})
-	return f.fetchUpdate(ctx, candidates, &peerpb.ScheduleRequest{Head: own}, func([]*network.ScheduleEntry) bool { return isAhead(f.GetHead(), own) })
+// fetchAfterHead reports whether a peer has supplied what follows own.
+func (f *Follower) fetchAfterHead(ctx context.Context, own *peerpb.ScheduleHead) bool {
+	listCandidates := func() []network.Identity { return f.selectCandidates(f.heads.listPeersAhead(own)) }
+	return f.fetchUpdate(ctx, listCandidates, &peerpb.ScheduleRequest{Head: own}, func([]*network.ScheduleEntry) bool { return isAhead(f.GetHead(), own) })
+}
+
+// fetchFromAnyPeer is fetchUpdate with at most maxCandidateCount of all peers.
+func (f *Follower) fetchFromAnyPeer(ctx context.Context, request *peerpb.ScheduleRequest, isDone func([]*network.ScheduleEntry) bool) bool {
+	candidates := f.selectCandidates(f.ListPeers(network.Roles...))
+	return f.fetchUpdate(ctx, func() []network.Identity { return candidates[:min(len(candidates), maxCandidateCount)] }, request, isDone)
 }
 
 // runFetch fetches from the peers that have announced a newer head.
@@ -158,10 +164,9 @@ func (f *Follower) runFetch(ctx context.Context) error {
 				continue
 			}
 		}
-		candidates := f.selectCandidates(ahead)
-		if !f.fetchAfterHead(ctx, own, ahead, candidates) {
+		if !f.fetchAfterHead(ctx, own) {
 			// The claim of a keyper or gateway triggers one attempt, so that liars cause no endless retries.
-			f.heads.forgetClaims(candidates)
+			f.heads.forgetClaims(ahead)
 			if !wakeup.Sleep(ctx, retryDelay) {
 				return nil
 			}
@@ -179,7 +184,7 @@ func (f *Follower) runDemands(ctx context.Context) error {
 			request := &peerpb.ScheduleRequest{Head: f.GetHead(), Selector: &peerpb.ScheduleRequest_Round{Round: uint64(round)}}
 			hasRound := func(entries []*network.ScheduleEntry) bool { return entrycache.FindEntry(entries, round) != nil }
 			_, err := f.lookUpEntry(round)
-			if err != nil && !f.fetchUpdate(ctx, f.selectCandidates(f.ListPeers(network.Roles...)), request, hasRound) {
+			if err != nil && !f.fetchFromAnyPeer(ctx, request, hasRound) {
 				wakeup.Sleep(ctx, retryDelay)
 			}
 			// The entry may have come from the backfill, which signals nobody.
@@ -200,6 +205,6 @@ func (f *Follower) fetchEntries(ctx context.Context, first uint64) (fetched []*n
 		}
 	}
 	request := &peerpb.ScheduleRequest{Head: f.GetHead(), Selector: &peerpb.ScheduleRequest_FirstIndex{FirstIndex: first}}
-	f.fetchUpdate(ctx, f.selectCandidates(f.ListPeers(network.Roles...)), request, keep)
+	f.fetchFromAnyPeer(ctx, request, keep)
 	return fetched
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -63,12 +65,48 @@ func CallHedged[T any](
 	}
 }
 
+// CallListed is CallHedged for peers that may change. It calls each peer that listPeers returns once, and
+// ends when none is left and no call is pending. So a silent peer delays one that is listed later by at most hedgeDelay.
+func CallListed[T any](ctx context.Context, listPeers func() []network.Identity, hedgeDelay time.Duration, call CallFunc[T]) iter.Seq[Result[T]] {
+	return func(yield func(Result[T]) bool) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		results, hasLeft := make(chan Result[T]), make(chan struct{})
+		defer close(hasLeft)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		started := map[network.Identity]bool{}
+		for finishedCount := 0; ; {
+			peers := listPeers()
+			if index := slices.IndexFunc(peers, func(peer network.Identity) bool { return !started[peer] }); index >= 0 {
+				started[peers[index]] = true
+				calls.Go(func() {
+					value, err := call(ctx, peers[index])
+					select {
+					case results <- Result[T]{peers[index], value, err}:
+					case <-hasLeft:
+					}
+				})
+			} else if finishedCount == len(started) {
+				return
+			}
+			select {
+			case <-time.After(hedgeDelay):
+			case result := <-results:
+				if finishedCount++; !yield(result) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Caller is a Mesh, or its substitute in a test.
 type Caller interface {
 	Call(ctx context.Context, to network.Identity, kind Kind, request []byte) ([]byte, error)
 }
 
-// NewCall returns a CallFunc that sends request and decodes the response as a protobuf message of type R.
+// NewCall returns a CallFunc that sends request and decodes the response as a protobuf message of type R, within the limits of protolimit.
 func NewCall[R any, P interface {
 	*R
 	proto.Message
@@ -83,7 +121,7 @@ func NewCall[R any, P interface {
 			return nil, err
 		}
 		response := P(new(R))
-		if err := proto.Unmarshal(data, response); err != nil {
+		if err := protolimit.Unmarshal(data, response); err != nil {
 			return nil, fmt.Errorf("decode the response of peer %.8s to %s: %w", peer, kind, err)
 		}
 		return response, nil

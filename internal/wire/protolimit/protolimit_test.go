@@ -2,6 +2,7 @@ package protolimit
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -44,6 +45,34 @@ func TestEmptyElementsAreRefusedAndRealOnesAccepted(t *testing.T) {
 	}
 }
 
+func TestPeerAnswersAreBoundedInMapsAndDepth(t *testing.T) {
+	const count = 10_000
+	emptyRecords, deep := &peerpb.GenerationTable{Records: map[string]*peerpb.GenerationRecord{}}, &peerpb.GenerationTable{}
+	for index := range count {
+		emptyRecords.Records[strconv.Itoa(index)] = &peerpb.GenerationRecord{}
+	}
+	for range 2 * maxDepth {
+		deep = &peerpb.GenerationTable{GatewayCopies: []*peerpb.GenerationTable{deep}}
+	}
+	for name, test := range map[string]struct {
+		message proto.Message
+		isValid bool
+	}{
+		"empty records":     {emptyRecords, false},
+		"nested tables":     {deep, false},
+		"empty term starts": {&peerpb.GenerationRecord{TermStarts: slices.Repeat([]*peerpb.TermStart{{}}, 10*count)}, false},
+		"term starts":       {&peerpb.GenerationRecord{TermStarts: slices.Repeat([]*peerpb.TermStart{{Term: 1, Index: 1}}, 10*count)}, true},
+	} {
+		data, err := proto.Marshal(test.message)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := Unmarshal(data, test.message.ProtoReflect().New().Interface()); test.isValid != (err == nil) {
+			t.Errorf("%s: error is %v, expected validity %t", name, err, test.isValid)
+		}
+	}
+}
+
 func countDecoded(message protoreflect.Message) (count int) {
 	for field, value := range message.Range {
 		if field.IsList() {
@@ -66,7 +95,8 @@ func FuzzCountElements(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var update peerpb.ScheduleUpdate
 		_ = proto.Unmarshal(data, &update)
-		if counted, decoded := countElements(data, update.ProtoReflect().Descriptor()), countDecoded(update.ProtoReflect()); decoded > counted {
+		counted, _ := countElements(data, update.ProtoReflect().Descriptor(), 0)
+		if decoded := countDecoded(update.ProtoReflect()); decoded > counted {
 			t.Fatalf("decoded %d elements, counted %d", decoded, counted)
 		}
 	})
