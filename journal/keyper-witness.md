@@ -60,6 +60,17 @@ We had expected the first row to miss the limit. By arithmetic it nears 2 once w
 
 Every gateway extends its reservation every 15 s, also when idle. By arithmetic that is 0.33 fsyncs per round and market. It therefore writes first, and asks for the sync two seconds later, when a release has done it.
 
+## Every answer waits for a sync
+
+The deadline of 1 s [lost bids](bugs/restore-of-both-groups.md#the-last-second-is-closed), so it is gone, with the spaced commits and the two-step reservation. A keyper syncs before it answers, with one fsync for all writes that arrived during the previous one.
+
+With 50 ms fsyncs that is the 17.8 fsyncs per round of the table above. So a keyper whose last eight fsyncs each took 40 ms or more lets positions wait for the next release's fsync, until 1.25 s after the last one.
+It times those fsyncs too, and one fast one ends the mode. A mean would have let one stall of a fast disk delay receipts by seconds. Reads, fences, auction records and the reservations for which a bid waits still get an fsync at once.
+
+A gateway has 16 calls in flight. At one every 8 ms they would all wait 130 ms after a release, and later bids would need the release after the next. A slow keyper therefore asks for a spacing of 80 ms.
+
+`trigger-replay` compared a keyper's fsyncs in two windows to within 0.2 per round. Those of the registers now vary by more with the bids' timing, so it compares all others, with the same bound.
+
 ## Upgrades
 
 The plan was a switch that turns the minimum on after the last node. A restore would have turned it off again. Instead a connected keyper of the previous version counts as a holder, and gets the old call.

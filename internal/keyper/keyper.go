@@ -46,7 +46,7 @@ func Setup(runtime *node.Runtime) error {
 	}
 	releaseConfig := releasedriver.NewObserverConfig(runtime, source)
 	releaseConfig.Secrets, releaseConfig.AttestationKey = shares, runtime.Keys.Identity
-	releaseConfig.GetAttachment, releaseConfig.GetCommitDelay = registers.GetAttachment, registers.GetCommitDelay
+	releaseConfig.GetAttachment = registers.GetAttachment
 	releases, err := releasedriver.New(releaseConfig)
 	if err != nil {
 		return err

@@ -60,10 +60,10 @@ func TestKeyperWithoutADependencyIsNoHolder(t *testing.T) {
 			return nil
 		})
 		n.disconnectKeypers(n.keypers[:2])
-		require.ErrorIs(n.t, dependent.WriteBlind(n.t.Context(), nil, Written), ErrNoQuorum)
+		require.ErrorIs(n.t, dependent.WriteBlind(n.t.Context(), nil, SyncedWithRelease), ErrNoQuorum)
 		acceptsDependency.Store(true)
-		n.writeBits(dependent, 1, Written)
+		n.writeBits(dependent, 1, SyncedWithRelease)
 		acceptsDependency.Store(false)
-		n.writeBits(dependent, 2, Written) // A holder is not sent the dependency again.
+		n.writeBits(dependent, 2, SyncedWithRelease) // A holder is not sent the dependency again.
 	})
 }

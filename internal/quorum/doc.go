@@ -8,7 +8,8 @@
 // With n keypers and threshold t, which are 64 and 43 in the figures:
 //
 //   - A write is confirmed once t keypers hold it, or n − t + 1 (22) if the others are down or have timed out.
-//     A timeout never counts as a holder. A busy writer first tries to get t holders among the fastest keypers (fastest.go).
+//     A keyper syncs a value before it answers with it or for it, and a timeout never counts as a holder.
+//     A busy writer first tries to get t holders among the fastest keypers (fastest.go).
 //   - A read needs t answers, and waits CallTimeout for the rest. It shares a keyper with each confirmed write, and
 //     one copy decides, because no keyper can forge it. W holders therefore tolerate W − 22 wiped or lying keypers.
 //   - A keyper holds a value only if it also has those of the register's dependencies (dependencies.go).

@@ -45,9 +45,9 @@ func (n *testNetwork) delayKeypers(roundTrip time.Duration) (takeCalledIndexes f
 func TestBusyWriterCallsOnlyTheFastestKeypers(t *testing.T) {
 	runNetwork(t, shortlistKeyperCount, shortlistThreshold, func(n *testNetwork) {
 		writer, takeCalledIndexes := n.newMember(), n.delayKeypers(time.Millisecond)
-		n.writeBits(writer, 1, Written)
+		n.writeBits(writer, 1, SyncedWithRelease)
 		require.Len(t, takeCalledIndexes(), shortlistKeyperCount)
-		n.writeBits(writer, 2, Written)
+		n.writeBits(writer, 2, SyncedWithRelease)
 		called := takeCalledIndexes()
 		require.Len(t, called, shortlistSize)
 		require.Equal(t, shortlistThreshold-1, called[shortlistThreshold-1])
@@ -55,7 +55,7 @@ func TestBusyWriterCallsOnlyTheFastestKeypers(t *testing.T) {
 		n.writeBits(writer, 4, Synced)
 		require.Len(t, takeCalledIndexes(), shortlistKeyperCount, "a synced write")
 		advanceTime(shortlistLifetime)
-		n.writeBits(writer, 8, Written)
+		n.writeBits(writer, 8, SyncedWithRelease)
 		require.Len(t, takeCalledIndexes(), shortlistKeyperCount, "after shortlistLifetime")
 	})
 }
@@ -63,8 +63,8 @@ func TestBusyWriterCallsOnlyTheFastestKeypers(t *testing.T) {
 func TestDistantKeypersGetNoShortlist(t *testing.T) {
 	runNetwork(t, shortlistKeyperCount, shortlistThreshold, func(n *testNetwork) {
 		writer, takeCalledIndexes := n.newMember(), n.delayKeypers(shortlistTimeout/2)
-		n.writeBits(writer, 1, Written)
-		n.writeBits(writer, 2, Written)
+		n.writeBits(writer, 1, SyncedWithRelease)
+		n.writeBits(writer, 2, SyncedWithRelease)
 		require.Len(t, takeCalledIndexes(), 2*shortlistKeyperCount)
 	})
 }
@@ -78,16 +78,16 @@ func TestWriteReachesAThresholdAfterFailuresInTheShortlist(t *testing.T) {
 				const roundTrip = time.Millisecond
 				writer, failedCount := n.newMember(), shortlistKeyperCount-shortlistThreshold
 				n.delayKeypers(roundTrip)
-				n.writeBits(writer, 1, Written)
+				n.writeBits(writer, 1, SyncedWithRelease)
 				failKeypers(n, n.keypers[:failedCount])
 				startedAt := time.Now()
-				n.writeBits(writer, 2, Written)
+				n.writeBits(writer, 2, SyncedWithRelease)
 				require.Less(t, time.Since(startedAt), shortlistTimeout+2*roundTrip)
 				for _, keyper := range n.keypers[failedCount:] {
 					require.NotZero(t, keyper.store.storage.findVersion(testGroup, writer.signed.GetVersion()))
 				}
 				startedAt = time.Now()
-				n.writeBits(writer, 4, Written)
+				n.writeBits(writer, 4, SyncedWithRelease)
 				require.Less(t, time.Since(startedAt), 2*roundTrip, "the next write")
 			})
 		})
@@ -98,8 +98,8 @@ func TestShortlistOfAFormerCommitteeConfirmsNothing(t *testing.T) {
 	runNetwork(t, shortlistKeyperCount, shortlistThreshold, func(n *testNetwork) {
 		writer := n.newMember()
 		n.delayKeypers(time.Millisecond)
-		n.writeBits(writer, 1, Written)
+		n.writeBits(writer, 1, SyncedWithRelease)
 		n.disconnectKeypers(n.addCommittee(shortlistKeyperCount, shortlistThreshold))
-		require.ErrorIs(t, writer.WriteBlind(n.t.Context(), &bitSet{Value: 2}, Written), ErrNoQuorum)
+		require.ErrorIs(t, writer.WriteBlind(n.t.Context(), &bitSet{Value: 2}, SyncedWithRelease), ErrNoQuorum)
 	})
 }

@@ -19,13 +19,13 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// Durability says what a value survives once its holder has answered.
+// Durability says for which fsync a holder waits. With either, a confirmed value survives a power loss.
 type Durability int
 
 const (
-	// Written survives the end of the holder's process. The holder syncs it within maxSyncDelay.
-	Written Durability = iota
-	// Synced survives a power loss. A changed value costs each holder an fsync.
+	// SyncedWithRelease is for frequent writes. A holder with a slow disk waits for the fsync of its next release (sync_policy.go).
+	SyncedWithRelease Durability = iota
+	// Synced makes each holder of a changed value start an fsync at once.
 	Synced
 )
 
@@ -210,7 +210,7 @@ func (r *Register[T]) writeValue(ctx context.Context, value T, durability Durabi
 	if r.config.NeedsThreshold {
 		confirm = r.client.confirmWithThreshold
 	}
-	if durability == Written && !hasQuery {
+	if durability == SyncedWithRelease && !hasQuery {
 		if r.sendWrite(ctx, committee, request, required, r.fastest.confirmThreshold) == nil {
 			return nil
 		}
@@ -221,7 +221,7 @@ func (r *Register[T]) writeValue(ctx context.Context, value T, durability Durabi
 
 // sendWrite makes the calls of request that confirm chooses.
 func (r *Register[T]) sendWrite(ctx context.Context, committee *network.Roster, request *peerpb.QuorumRequest, required []*entry, confirm confirmFunc) error {
-	signed, hasQuery, durability := request.GetEntry(), request.GetQuery() != nil, Written
+	signed, hasQuery, durability := request.GetEntry(), request.GetQuery() != nil, SyncedWithRelease
 	if request.GetAwaitsSync() {
 		durability = Synced
 	}

@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -20,16 +18,16 @@ func TestWriteNeedsTheMinimumAndATimeoutIsNoHolder(t *testing.T) {
 			runNetwork(t, 64, 43, func(n *testNetwork) {
 				writer := n.newMember()
 				fail(n, n.keypers[22:])
-				n.writeBits(writer, 1, Written)
+				n.writeBits(writer, 1, SyncedWithRelease)
 				startedAt := time.Now()
-				n.writeBits(writer, 2, Written)
+				n.writeBits(writer, 2, SyncedWithRelease)
 				require.Zero(n.t, time.Since(startedAt), "only the first write waits for a silent keyper")
 
 				fail(n, n.keypers[21:22])
-				require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), nil, Written), ErrNoQuorum)
+				require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), nil, SyncedWithRelease), ErrNoQuorum)
 				require.EqualError(n.t, writer.client.CheckMinimum(), "too few keypers are reachable: 21 of 64, expected at least 22")
 				writer.client.SetLifted(true)
-				n.writeBits(writer, 2, Written)
+				n.writeBits(writer, 2, SyncedWithRelease)
 
 				// The reader's threshold shares one keyper with the holders.
 				n.connectKeypers(n.keypers)
@@ -48,10 +46,10 @@ func TestKeyperThatTimedOutGetsWritesAgainOnceItAnswers(t *testing.T) {
 		writer := n.newMember()
 		n.startTasks(writer.client.runProbes)
 		n.pauseKeypers(n.keypers[2:])
-		n.writeBits(writer, 1, Written)
+		n.writeBits(writer, 1, SyncedWithRelease)
 		n.connectKeypers(n.keypers)
 		advanceTime(CallTimeout + 2*probeInterval)
-		n.writeBits(writer, 2, Written)
+		n.writeBits(writer, 2, SyncedWithRelease)
 		n.restartKeypers(n.keypers[:2], wipeDisk)
 		n.requireBits(3)
 	})
@@ -60,9 +58,9 @@ func TestKeyperThatTimedOutGetsWritesAgainOnceItAnswers(t *testing.T) {
 func TestOneCopyOutweighsWipedAndLyingKeypers(t *testing.T) {
 	runNetwork(t, 64, 43, func(n *testNetwork) {
 		writer := n.newMember()
-		n.writeBits(writer, 1, Written)
+		n.writeBits(writer, 1, SyncedWithRelease)
 		n.disconnectKeypers(n.keypers[43:])
-		n.writeBits(writer, 2, Written)
+		n.writeBits(writer, 2, SyncedWithRelease)
 		forged := proto.CloneOf(writer.signed)
 		forged.Version.Sequence, forged.Value = 1000, []byte{8, 4}
 
@@ -79,9 +77,9 @@ func TestOneCopyOutweighsWipedAndLyingKeypers(t *testing.T) {
 func TestEntryOfARemovedMemberNeedsTheMinimumUntilItIsSignedAgain(t *testing.T) {
 	runNetwork(t, 4, 3, func(n *testNetwork) {
 		removed := n.newMember()
-		n.writeBits(removed, 1, Written)
+		n.writeBits(removed, 1, SyncedWithRelease)
 		n.members.Delete(network.GetIdentity(removed.client.key))
-		require.ErrorContains(n.t, removed.WriteBlind(n.t.Context(), &bitSet{Value: 2}, Written), "no member")
+		require.ErrorContains(n.t, removed.WriteBlind(n.t.Context(), &bitSet{Value: 2}, SyncedWithRelease), "no member")
 		n.keypers[0].store.storage.addEntry(removed.signed)
 		n.requireBits(1)
 
@@ -99,7 +97,7 @@ func TestWriteThatAReadMissesReturnsItsFence(t *testing.T) {
 		require.NoError(n.t, err)
 		n.restartKeypers(n.keypers, losePower)
 		n.disconnectKeypers(n.keypers[2:])
-		merged, err := n.newMember().Write(n.t.Context(), &bitSet{Value: 1}, Written)
+		merged, err := n.newMember().Write(n.t.Context(), &bitSet{Value: 1}, SyncedWithRelease)
 		require.NoError(n.t, err)
 		require.EqualValues(n.t, 5, merged.GetValue())
 	})
@@ -108,12 +106,12 @@ func TestWriteThatAReadMissesReturnsItsFence(t *testing.T) {
 func TestFullRegisterRefusesOneWriteAndLosesNoValue(t *testing.T) {
 	runNetwork(t, 1, 1, func(n *testNetwork) {
 		for index := range maxEntryCount {
-			n.writeBits(n.newMember(), 1<<(index%8), Written)
+			n.writeBits(n.newMember(), 1<<(index%8), SyncedWithRelease)
 		}
 		writer := n.newMember()
-		require.ErrorContains(n.t, writer.WriteBlind(n.t.Context(), nil, Written), "is full")
+		require.ErrorContains(n.t, writer.WriteBlind(n.t.Context(), nil, SyncedWithRelease), "is full")
 		for range 2 {
-			_, err := writer.Write(n.t.Context(), &bitSet{Value: 256}, Written)
+			_, err := writer.Write(n.t.Context(), &bitSet{Value: 256}, SyncedWithRelease)
 			require.NoError(n.t, err)
 		}
 		require.Len(n.t, n.keypers[0].store.ListValues(testGroup, "bits"), 1)
@@ -121,54 +119,9 @@ func TestFullRegisterRefusesOneWriteAndLosesNoValue(t *testing.T) {
 	})
 }
 
-func TestEachDurabilitySurvivesItsFault(t *testing.T) {
-	runNetwork(t, 1, 1, func(n *testNetwork) {
-		n.writeBits(n.newMember(), 1, Written)
-		n.restartKeypers(n.keypers, killProcess)
-		n.requireBits(1)
-		n.writeBits(n.newMember(), 2, Synced)
-		n.restartKeypers(n.keypers, losePower)
-		n.requireBits(3)
-		n.waitForRefills()
-		n.writeBits(n.newMember(), 4, Written)
-		advanceTime(time.Second)
-		n.restartKeypers(n.keypers, losePower)
-		n.requireBits(7)
-	})
-}
-
-func TestSyncOfAReleaseCoversTheRegisters(t *testing.T) {
-	runNetwork(t, 1, 1, func(n *testNetwork) {
-		keyper, writer := n.keypers[0], n.newMember()
-		rounds, err := roundlog.Open(keyper.directory)
-		require.NoError(n.t, err)
-		rounds.SetAttachmentSource(keyper.store.GetAttachment)
-		start := time.Now()
-		runRound := func(round network.Round) {
-			advanceTime(5 * time.Millisecond)
-			n.writeBits(writer, 1<<round, Written)
-			// Every other release is 10 ms late.
-			advanceTime(time.Until(start.Add(time.Duration(round)*time.Second + time.Duration(round%2)*10*time.Millisecond)))
-			advanceTime(keyper.store.GetCommitDelay())
-			require.NoError(n.t, rounds.Put(roundlog.Record{Release: network.Release{Round: round}}))
-			require.NoError(n.t, rounds.Sync())
-			n.writeBits(writer, 1<<round, Synced)
-		}
-		n.writeBits(writer, 1, Synced)
-		runRound(1)
-		syncCount := keyper.directory.GetSyncCount()
-		for round := range network.Round(10) {
-			runRound(round + 2)
-		}
-		require.EqualValues(n.t, 10, keyper.directory.GetSyncCount()-syncCount)
-		n.restartKeypers(n.keypers, losePower)
-		n.requireBits(1<<12 - 1)
-	})
-}
-
 func TestValueSurvivesTheWipeOfEachKeyperInTurn(t *testing.T) {
 	runNetwork(t, 4, 3, func(n *testNetwork) {
-		n.writeBits(n.newMember(), 1, Written)
+		n.writeBits(n.newMember(), 1, SyncedWithRelease)
 		for index := range n.keypers {
 			n.restartKeypers(n.keypers[index:index+1], wipeDisk)
 			n.waitForRefills()
@@ -188,7 +141,7 @@ func (t staleTopology) GetServingCommittee() (*network.Roster, error) { return t
 func TestPredecessorIsReadUntilItsSuccessorHoldsEveryEntry(t *testing.T) {
 	runNetwork(t, 4, 3, func(n *testNetwork) {
 		predecessor, writer := n.committees[0], n.newMember()
-		n.writeBits(writer, 1, Written)
+		n.writeBits(writer, 1, SyncedWithRelease)
 		n.disconnectKeypers(n.keypers[:2])
 		successors := n.addCommittee(4, 3)
 		n.waitForRefills()
@@ -200,7 +153,7 @@ func TestPredecessorIsReadUntilItsSuccessorHoldsEveryEntry(t *testing.T) {
 		n.requireBits(1)
 		n.waitForRefills()
 		writer.client.topology = staleTopology{n, predecessor}
-		require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), &bitSet{Value: 2}, Written), ErrNoQuorum)
+		require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), &bitSet{Value: 2}, SyncedWithRelease), ErrNoQuorum)
 		n.disconnectKeypers(n.keypers[:4])
 		n.restartKeypers(successors, losePower)
 		for _, successor := range successors {
@@ -222,7 +175,7 @@ func TestKeypersWithoutRegistersCountOnlyWhileTheyAreConnected(t *testing.T) {
 		n.writeBits(writer, 1, Synced)
 		n.requireBits(1)
 		n.disconnectKeypers(n.keypers[1:])
-		require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), nil, Written), ErrNoQuorum)
+		require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), nil, SyncedWithRelease), ErrNoQuorum)
 	})
 }
 
@@ -232,7 +185,7 @@ func TestWriterLearnsThatAFetchMayHaveMissedItsValue(t *testing.T) {
 		n.disconnectKeypers(n.keypers[:1])
 		writeAndCompare := func() (isRaised bool) {
 			previousCount := writer.CountPossibleFetches()
-			n.writeBits(writer, 1, Written)
+			n.writeBits(writer, 1, SyncedWithRelease)
 			return writer.CountPossibleFetches() > previousCount
 		}
 		require.True(n.t, writeAndCompare())
@@ -242,18 +195,6 @@ func TestWriterLearnsThatAFetchMayHaveMissedItsValue(t *testing.T) {
 		require.False(n.t, writeAndCompare())
 		n.restartKeypers(n.keypers[1:2], killProcess)
 		require.True(n.t, writeAndCompare())
-	})
-}
-
-func TestWrittenValueSurvivesAnImmediatePowerLoss(t *testing.T) {
-	runNetwork(t, 1, 1, func(n *testNetwork) {
-		n.writeBits(n.newMember(), 1, Written)
-		n.restartKeypers(n.keypers, losePower)
-		actual, err := n.newMember().Fetch(n.t.Context())
-		require.NoError(n.t, err)
-		knownbug.ExpectFailure(n.t, "the keypers forget a confirmed position if they lose power before their next sync", func(t require.TestingT) {
-			require.EqualValues(t, 1, actual.GetValue())
-		})
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,24 +17,19 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 )
 
-const (
-	// Subdirectory holds a keyper's registers.
-	Subdirectory = "registers"
-	// maxSyncDelay is how long a written entry waits for the fsync of a release before it gets its own.
-	maxSyncDelay = time.Second
-	// commitSpacing is below maxSyncDelay by the overshoot of a timer, so that the delay of commits after a late release decays.
-	commitSpacing = maxSyncDelay - 2*time.Millisecond
-	// maxCommitDelay exceeds the jitter of releases, and bounds what the spacing adds to the latency of a proof.
-	maxCommitDelay = 50 * time.Millisecond
-)
+// Subdirectory holds a keyper's registers.
+const Subdirectory = "registers"
 
 // storage keeps a table on a keyper's disk. It is safe for concurrent use.
 type storage struct {
 	log               *appendlog.Log
 	writeDue, syncDue chan struct{}
 	progressed        wakeup.Broadcast
+	// logSyncCount counts the fsyncs of log, apart from those of its directory.
+	logSyncCount atomic.Uint64
 
 	// writeSemaphore is full during a write, and guards writeError, which ends all further writes.
 	writeSemaphore chan struct{}
@@ -43,19 +39,14 @@ type storage struct {
 	mutex sync.Mutex
 	table table
 	// These count changes of table: those that the log has, those that it has synced, those that
-	// it or an attachment of the round log has synced, and those for whose sync a caller has asked.
+	// it or an attachment of the round log has synced, and those for which a caller waits with durability Synced.
 	writtenCount, logSyncedCount, syncedCount, requestedCount uint64
-	// coveredCount counts the changes for which a sync of either kind has started.
-	coveredCount uint64
-	// syncDeadline is maxSyncDelay after the first write beyond coveredCount, and zero without one.
-	syncDeadline time.Time
-	// attachedAt is the time of the last attachment.
-	attachedAt time.Time
+	policy                                                    syncPolicy
 }
 
 func parseEntry(payload []byte) (*entry, error) {
 	parsed := &entry{}
-	err := proto.Unmarshal(payload, parsed)
+	err := protolimit.Unmarshal(payload, parsed)
 	return parsed, cmp.Or(err, checkEntry(parsed))
 }
 
@@ -147,13 +138,13 @@ func (s *storage) getChangeCount() uint64 {
 	return s.table.changeCount
 }
 
-// waitDurable returns once all changes through changeNumber have durability.
+// waitDurable returns once all changes through changeNumber are synced.
 func (s *storage) waitDurable(ctx context.Context, changeNumber uint64, durability Durability) error {
 	for {
 		s.mutex.Lock()
-		count, progressed := s.writtenCount, s.progressed.GetChannel()
-		if durability == Synced {
-			count, s.requestedCount = s.syncedCount, max(s.requestedCount, changeNumber)
+		count, progressed := s.syncedCount, s.progressed.GetChannel()
+		if durability == Synced && changeNumber > s.requestedCount {
+			s.requestedCount = changeNumber
 			wakeup.Signal(s.syncDue)
 		}
 		s.mutex.Unlock()
@@ -181,19 +172,35 @@ func (s *storage) getAttachment() (data []byte, markSynced func()) {
 	if len(data) > roundlog.MaxAttachmentSize {
 		return nil, nil
 	}
-	s.coveredCount, s.syncDeadline, s.attachedAt = changeCount, time.Time{}, time.Now()
-	return data, func() { s.raiseCounts(changeCount, &s.syncedCount) }
+	startedAt := time.Now()
+	s.policy.releaseSyncedAt = startedAt
+	return data, func() {
+		s.recordSyncDuration(startedAt)
+		s.raiseCounts(changeCount, &s.syncedCount)
+	}
 }
 
-// getCommitDelay spaces the commits of the round log. The default period equals maxSyncDelay, so after a release that is earlier
-// than its successor the deadline would precede the next commit, and cost a second fsync. See journal/keyper-witness.md.
-func (s *storage) getCommitDelay() time.Duration {
+// getMinSpacing returns the least time that a writer should leave between two writes.
+func (s *storage) getMinSpacing() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if delay := time.Until(s.attachedAt.Add(commitSpacing)); delay <= maxCommitDelay && !s.syncDeadline.IsZero() {
-		return max(delay, 0)
+	return s.policy.getMinSpacing()
+}
+
+func (s *storage) recordSyncDuration(startedAt time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.policy.recordDuration(time.Since(startedAt))
+}
+
+func (s *storage) syncLog() error {
+	// The previous fsync may have covered a write that was not counted yet. Its absence says nothing about the disk.
+	if !s.log.HasUnsyncedRecords() {
+		return nil
 	}
-	return 0
+	defer s.recordSyncDuration(time.Now())
+	defer s.logSyncCount.Add(1)
+	return s.log.Sync()
 }
 
 func (s *storage) raiseCounts(changeCount uint64, counts ...*uint64) {
@@ -202,15 +209,8 @@ func (s *storage) raiseCounts(changeCount uint64, counts ...*uint64) {
 	for _, count := range counts {
 		*count = max(*count, changeCount)
 	}
-	needsDeadline := s.writtenCount > s.coveredCount && s.syncDeadline.IsZero()
-	if needsDeadline {
-		s.syncDeadline = time.Now().Add(maxSyncDelay)
-	}
 	s.progressed.Notify()
-	// Most writes change nothing for runSyncs, and waking it would cost as much as the write.
-	if needsDeadline || s.requestedCount > s.syncedCount || s.log.HasReplacedFiles() {
-		wakeup.Signal(s.syncDue)
-	}
+	wakeup.Signal(s.syncDue)
 }
 
 // run writes and syncs in two goroutines, so that a slow fsync delays no write. It syncs once more after ctx has ended.
@@ -256,26 +256,24 @@ func (s *storage) writeChanges() error {
 	return s.writeError
 }
 
+// runSyncs is a group commit: one fsync covers all that was written during the previous one.
 func (s *storage) runSyncs(ctx context.Context) error {
 	for {
 		hasReplacedFiles := s.log.HasReplacedFiles()
 		s.mutex.Lock()
-		writtenCount, deadline := s.writtenCount, s.syncDeadline
-		isRequested := s.requestedCount > s.syncedCount && s.requestedCount <= writtenCount
-		isDue := isRequested || hasReplacedFiles || !deadline.IsZero() && time.Until(deadline) <= 0
-		if isDue {
-			s.coveredCount, s.syncDeadline = max(s.coveredCount, writtenCount), time.Time{}
+		writtenCount, isPending, delay := s.writtenCount, s.writtenCount > s.syncedCount, s.policy.getSyncDelay()
+		if s.requestedCount > s.syncedCount {
+			delay = 0
 		}
 		s.mutex.Unlock()
 		var overdue <-chan time.Time
-		if isDue {
-			if err := s.log.Sync(); err != nil {
+		if isPending && delay <= 0 || hasReplacedFiles {
+			if err := s.syncLog(); err != nil {
 				return err
 			}
 			s.raiseCounts(writtenCount, &s.logSyncedCount, &s.syncedCount)
-			wakeup.Signal(s.syncDue)
-		} else if !deadline.IsZero() {
-			overdue = time.After(time.Until(deadline))
+		} else if isPending {
+			overdue = time.After(delay)
 		}
 		select {
 		case <-s.syncDue:

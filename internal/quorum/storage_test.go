@@ -24,7 +24,7 @@ func TestFailedWriteOfACallerIsNotConfirmedAndEndsTheStorage(t *testing.T) {
 		defer cancel()
 		writeValue := func(sequence uint64) error {
 			added := &entry{Group: testGroup[:], Name: "bits", Version: &version{Session: 1, Sequence: sequence}}
-			return opened.waitDurable(ctx, opened.writeEntry(added), Written)
+			return opened.waitDurable(ctx, opened.writeEntry(added), SyncedWithRelease)
 		}
 		require.NoError(t, writeValue(1))
 		synctest.Wait()

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -37,6 +39,9 @@ func OpenStore(runtime *node.Runtime, follower *registrysync.Follower) (*Store, 
 	runtime.LogDamage("the registers are damaged; refilling them from peers", damage...)
 	s := newStore(NewClient(runtime, follower), opened, runtime.Log)
 	runtime.Mesh.HandleCall(transport.KindRegister, s.serveCall)
+	promauto.With(runtime.Metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "tuvalo_register_fsyncs_total", Help: "The part of tuvalo_fsyncs_total with which a keyper has confirmed the other nodes' values.",
+	}, func() float64 { return float64(opened.logSyncCount.Load()) })
 	runtime.Go("register writes", opened.run)
 	changes := follower.Subscribe()
 	runtime.Go("register refills", func(ctx context.Context) error { return s.runRefills(ctx, changes) })
@@ -51,9 +56,6 @@ func newStore(client *Client, opened *storage, log *slog.Logger) *Store {
 
 // GetAttachment is a roundlog.AttachmentSource, with which the fsync of a release covers the registers too.
 func (s *Store) GetAttachment() (data []byte, markSynced func()) { return s.storage.getAttachment() }
-
-// GetCommitDelay returns how long the next commit of the round log should wait, so that the registers need no fsync of their own.
-func (s *Store) GetCommitDelay() time.Duration { return s.storage.getCommitDelay() }
 
 // ChargeCall counts a write of caller, and returns the time that it should leave before its next one.
 func (s *Store) ChargeCall(caller network.Identity) time.Duration { return s.budget.ChargeCall(caller) }
@@ -101,12 +103,15 @@ func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload 
 		s.fetchToken.Add(1)
 	}
 	var changeNumber uint64
-	durability := Written
+	durability := SyncedWithRelease
 	if request.GetAwaitsSync() {
-		changeNumber, durability = s.storage.getChangeCount(), Synced
+		changeNumber = s.storage.getChangeCount()
+	}
+	if request.GetAwaitsSync() || request.GetEntry() == nil {
+		durability = Synced
 	}
 	if e := request.GetEntry(); e != nil {
-		response.SpacingMicroseconds = uint64(s.ChargeCall(caller).Microseconds())
+		response.SpacingMicroseconds = uint64(max(s.ChargeCall(caller), s.storage.getMinSpacing()).Microseconds())
 		if changeNumber = s.storage.writeEntry(e); changeNumber == 0 {
 			response.IsFull, query = true, &peerpb.QuorumQuery{Group: e.GetGroup(), Name: e.GetName(), KnownVersions: listVersions(e)}
 		}
@@ -125,6 +130,10 @@ func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload 
 	}
 	if serving, err := s.client.GetServingCommittee(); err == nil {
 		response.CommitteeVersion = serving.Version
+	}
+	// A reader counts this keyper as a holder of each returned entry.
+	for _, returned := range response.GetEntries() {
+		changeNumber = max(changeNumber, s.storage.findVersion(Group(returned.GetGroup()), returned.GetVersion()))
 	}
 	if err := s.storage.waitDurable(ctx, changeNumber, durability); err != nil {
 		return nil, err

@@ -100,7 +100,7 @@ func (w *groupWitness) recordLeadership(ctx context.Context, term uint64) error 
 	if record.GetTerm() <= w.confirmedTerm && getRevision(record) <= w.confirmedRevision {
 		return nil
 	}
-	_, err := w.register.Write(ctx, record, quorum.Written)
+	_, err := w.register.Write(ctx, record, quorum.Synced)
 	if err == nil {
 		w.confirmedTerm, w.confirmedRevision = record.GetTerm(), getRevision(record)
 	}

@@ -115,3 +115,8 @@ Only the first was built.
 A later attempt narrowed the idea: only a *recovery* that reads such keypers would mark the rounds that were open at their stop, so run A would mark nothing.
 It changes no outcome, and was not built. Run B starts no recovery, because every log reaches the position that the keypers have synced. With an older backup a recovery does start,
 but it marks the bid's round already: the keypers sync a reservation before the bid is stored.
+
+## The last second is closed
+
+Promise 4 gives receipts no deadline, so the cost was no reason to keep a silent loss. A keyper now syncs before it answers: see [when a keyper syncs](../keyper-witness.md#every-answer-waits-for-a-sync).
+`quorum.TestWrittenValueSurvivesAnImmediatePowerLoss` is no longer an expected failure. A read also returned unsynced entries, and now waits for them: `TestUnsyncedValueAnswersNoRepeatedWriteAndNoRead`.

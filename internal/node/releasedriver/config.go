@@ -29,8 +29,6 @@ type Config struct {
 	AttestationKey ed25519.PrivateKey
 	// GetAttachment supplies data that the fsync of each release covers too. It may be nil.
 	GetAttachment roundlog.AttachmentSource
-	// GetCommitDelay returns how long that fsync waits. Only attestations wait for it. It may be nil.
-	GetCommitDelay func() time.Duration
 	// Dial and Now serve only a removed keyper that the mesh refuses.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	Now  func() time.Time

@@ -109,7 +109,7 @@ func New(config Config) (*Releaser, error) {
 	r.calls = &rangeCalls{mesh: config.Mesh, kinds: series.Kinds, genesis: config.Chain.Genesis, metrics: r.metrics}
 	r.attestationReceiver = attestationReceiver{calls: r.calls, reports: &r.reports}
 	r.writer = &writer{
-		store: releases, log: config.Log, metrics: r.metrics, getReleasedThrough: r.GetReleasedThrough, getCommitDelay: config.GetCommitDelay,
+		store: releases, log: config.Log, metrics: r.metrics, getReleasedThrough: r.GetReleasedThrough,
 		attester: &attester{key: config.AttestationKey, series: series, store: releases, period: config.Chain.Genesis.GetPeriod()},
 	}
 	if config.Role == network.RoleKeyper {

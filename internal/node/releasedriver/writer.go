@@ -21,7 +21,6 @@ type writer struct {
 	log                *slog.Logger
 	metrics            *metrics
 	getReleasedThrough func() network.Round
-	getCommitDelay     func() time.Duration
 	timer              node.StallTimer
 
 	// isDeferring is true if the last pass left releases unsaved.
@@ -110,9 +109,6 @@ func (w *writer) saveRecords(waitsForTimestamp bool) error {
 		)
 	}
 	w.isDeferring = entryError != nil
-	if len(records) > 0 && w.getCommitDelay != nil {
-		time.Sleep(w.getCommitDelay())
-	}
 	if err := w.store.rounds.Put(records...); err != nil {
 		return err
 	}

@@ -61,7 +61,7 @@ func newKeyperPositions(keypers *quorum.Client, mesh transport.Caller, market ne
 	return &keyperPositions{keypers: keypers, record: newRecordRegister(keypers, mesh, market, termStarts, reserved), termStarts: termStarts}
 }
 
-// selectSyncedFields returns the fields that change rarely enough for an fsync at each keyper.
+// selectSyncedFields returns the fields that change rarely enough for an immediate fsync at each keyper.
 func selectSyncedFields(r *record) *record {
 	return &record{
 		Number: r.GetNumber(), GroupId: r.GetGroupId(), Starts: r.GetStarts(), Format: r.GetFormat(), TermStarts: r.GetTermStarts(),
@@ -78,7 +78,7 @@ func (p *keyperPositions) confirmRecord(ctx context.Context, known *record, appl
 	isSynced := proto.Equal(fields, p.synced) && (isLifted || !p.wasLifted)
 	p.mutex.Unlock()
 	if isSynced {
-		return p.record.WriteBlind(ctx, position, quorum.Written)
+		return p.record.WriteBlind(ctx, position, quorum.SyncedWithRelease)
 	}
 	// These writes are not blind, so that later ones replace the entries of the gateway's earlier processes.
 	var writes errgroup.Group

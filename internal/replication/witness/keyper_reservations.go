@@ -16,7 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// keyperReservationInterval exceeds the time in which a keyper syncs a written value with a release.
+// keyperReservationInterval is far below the time by which a steady flow reserves ahead.
 const keyperReservationInterval = 2 * time.Second
 
 // reservations is immutable, and nil if none is known.
@@ -90,41 +90,34 @@ func (r *keyperReserver) waitConfirmed(ctx context.Context, rounds []network.Rou
 	}
 }
 
-// run asks for an fsync only if a bid waits. A steady flow reserves ahead, so its value is first
-// written, and is confirmed one interval later, when it has shared the fsync of a release.
+// run asks for an immediate fsync only if a bid waits. A steady flow reserves ahead.
 func (r *keyperReserver) run(ctx context.Context) error {
-	var written roundset.Set
 	for {
-		isUrgent := false
+		durability := quorum.SyncedWithRelease
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-r.syncDue:
-			isUrgent = true
+			durability = quorum.Synced
 		case <-time.After(keyperReservationInterval):
 		}
 		r.mutex.Lock()
 		requested, hasAllRounds := r.requested, r.hasAllRounds
 		isConfirmed := slices.Equal(requested, r.confirmed) && hasAllRounds == r.hasConfirmedAll
 		r.mutex.Unlock()
-		value := &reservations{Rounds: encodeRounds(requested), IsComplete: hasAllRounds}
-		switch {
-		case isConfirmed:
-		case isUrgent || slices.Equal(requested, written):
-			r.syncValue(ctx, value, requested)
-		case r.register.WriteBlind(ctx, value, quorum.Written) == nil:
-			written = requested
+		if !isConfirmed {
+			r.syncValue(ctx, &reservations{Rounds: encodeRounds(requested), IsComplete: hasAllRounds}, requested, durability)
 		}
 	}
 }
 
-func (r *keyperReserver) syncValue(ctx context.Context, value *reservations, rounds roundset.Set) {
+func (r *keyperReserver) syncValue(ctx context.Context, value *reservations, rounds roundset.Set, durability quorum.Durability) {
 	wasLifted := r.keypers.IsLifted()
 	var err error
 	if r.confirmed == nil { // Only this goroutine changes it.
-		_, err = r.register.Write(ctx, value, quorum.Synced) // Later writes then replace the entries of earlier processes.
+		_, err = r.register.Write(ctx, value, durability) // Later writes then replace the entries of earlier processes.
 	} else {
-		err = r.register.WriteBlind(ctx, value, quorum.Synced)
+		err = r.register.WriteBlind(ctx, value, durability)
 	}
 	if wasLifted || r.keypers.IsLifted() {
 		r.recordUnwitnessed(setkey.GetLastRound(rounds))

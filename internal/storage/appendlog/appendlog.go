@@ -182,6 +182,13 @@ func (l *Log) HasReplacedFiles() bool {
 	return l.current != nil && len(l.current.replacedNames) > 0
 }
 
+// HasUnsyncedRecords reports whether a Sync would need an fsync.
+func (l *Log) HasUnsyncedRecords() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.current != nil && l.current.syncedSize < l.current.size
+}
+
 // Sync makes all earlier appends durable with one fsync, and one more for a new file.
 func (l *Log) Sync() error {
 	l.mutex.Lock()

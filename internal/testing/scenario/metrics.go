@@ -61,8 +61,12 @@ func scrapeNode(ctx context.Context, endpoint adminEndpoint) (*nodeMetrics, erro
 			}
 		}
 	}
+	metrics.counters[otherFsyncsMetric] = metrics.counters["tuvalo_fsyncs_total"] - metrics.counters["tuvalo_register_fsyncs_total"]
 	return metrics, nil
 }
+
+// otherFsyncsMetric counts the fsyncs whose number does not depend on the timing of the bids.
+const otherFsyncsMetric = "fsyncs_without_registers_total"
 
 // scrapeNodes returns nil for each node that does not answer.
 func scrapeNodes(ctx context.Context, endpoints []adminEndpoint) []*nodeMetrics {
