@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"sort"
+	"time"
 
 	"filippo.io/age"
 
@@ -29,12 +30,17 @@ var ErrNoHead = errors.New(headName + " is missing, so a removal of the last fil
 // ErrTruncated means that a store lacks the last file that its head counts.
 var ErrTruncated = errors.New("the archive was truncated")
 
+var errMissingEntry = errors.New("it lacks the entry that its manifest or index states")
+
 // Options are those of a reader.
 type Options struct {
 	// Identities decrypt the files.
 	Identities []age.Identity
 	// IgnoresHead opens an archive whose head is lost, damaged, or names lost files. The chain must then have the rosters.
 	IgnoresHead bool
+	// Through is the round that the archive must have reached for a Range without an End. The default is the one that was due
+	// the time of two files ago, and at least 10 minutes.
+	Through network.Round
 }
 
 // Archive is the files that a store had when it was opened. It is safe for concurrent use, and contacts nothing but the store.
@@ -50,11 +56,15 @@ type Archive struct {
 	lastHash network.Hash
 	// isEncrypted is set if the head or the last file is.
 	isEncrypted bool
+	// irregularEnd is that of the next file's manifest.
+	irregularEnd uint64
+	fileDuration time.Duration
+	through      network.Round
 }
 
 // Open checks the head and the last file of the archive of the market that chain selects.
 func Open(ctx context.Context, store Store, chain *network.Chain, options Options) (*Archive, error) {
-	a := &Archive{store: store, chain: chain, identities: options.Identities}
+	a := &Archive{store: store, chain: chain, identities: options.Identities, through: options.Through}
 	data, _, err := store.ReadRange(ctx, headName, 0, maxHeadSize)
 	switch {
 	case options.IgnoresHead || errors.Is(err, fs.ErrNotExist):
@@ -90,7 +100,7 @@ func (a *Archive) loadHead(ctx context.Context, data []byte) error {
 		err = stated.checkSupported(a.chain)
 	}
 	if err == nil {
-		a.origin, a.isEncrypted = stated.origin, stated.IsEncrypted
+		a.origin, a.isEncrypted, a.fileDuration = stated.origin, stated.IsEncrypted, stated.FileDuration
 		err = a.signers.checkSigner(line)
 	}
 	if errors.Is(err, credential.ErrUnknownIssuer) && stated.FileCount > 0 {
@@ -185,10 +195,14 @@ func (a *Archive) listFiles(ctx context.Context) (sequences []uint64, _ error) {
 func (a *Archive) loadLastFile(ctx context.Context, sequence uint64) error {
 	file, err := a.openFile(ctx, sequence)
 	if err == nil {
-		a.origin, a.fileCount, a.last, a.lastHash = file.origin, sequence+1, file.File, file.hash
-		a.isEncrypted = a.isEncrypted || file.IsEncrypted
+		a.setLastFile(&file.manifest, file.hash)
 	}
 	return err
+}
+
+func (a *Archive) setLastFile(last *manifest, hash network.Hash) {
+	a.origin, a.fileCount, a.last, a.lastHash = last.origin, last.Sequence+1, last.File, hash
+	a.isEncrypted, a.irregularEnd = a.isEncrypted || last.IsEncrypted, last.computeNextIrregularEnd()
 }
 
 // GetRounds returns the first round of the archive, and the one after its last. They are equal while it has no file.
@@ -216,7 +230,7 @@ func (a *Archive) findFiles(ctx context.Context, rounds Range) (first, end uint6
 	return first, end, err
 }
 
-// Range is the rounds from First to before End. An End of 0 means no limit, so the zero value has every round.
+// Range is the rounds from First to before End. A First of 0 is the archive's first round, and for an End of 0 see Options.Through.
 type Range struct{ First, End network.Round }
 
 func (r Range) contains(round network.Round) bool {
@@ -224,6 +238,7 @@ func (r Range) contains(round network.Round) bool {
 }
 
 // ExportRound writes the export of round that client.Client.ExportRound gave the archiver. proof.AuditMarketRound verifies it.
+// After that of a marked round, it returns a *GapError.
 func (a *Archive) ExportRound(ctx context.Context, output io.Writer, round network.Round) error {
 	if first, next := a.GetRounds(); round < first || round >= next {
 		return fmt.Errorf("round %d is not archived: the archive has %d rounds from round %d", round, next-first, first)
@@ -237,7 +252,7 @@ func (a *Archive) ExportRound(ctx context.Context, output io.Writer, round netwo
 	})
 }
 
-// ExportAuction is ExportRound for an auction, and proof.AuditAuction. For a cancelled one it writes the history, for proof.VerifyEvidence.
+// ExportAuction is ExportRound for an auction, and proof.AuditAuction. For a cancelled or lost one it writes the history, for proof.VerifyEvidence.
 func (a *Archive) ExportAuction(ctx context.Context, output io.Writer, name string) error {
 	tag, isFound := computeAuctionTag(a.origin.ArchiveID, name), false
 	err := fileSearch{a, tag, 0, a.fileCount, func(sequence uint64) error {
@@ -279,7 +294,18 @@ func (a *Archive) exportEntry(ctx context.Context, output io.Writer, sequence ui
 	}
 	index := findEntry(entries, auctions)
 	if index < 0 || index >= len(entries) {
-		return errors.New("it lacks the entry that its manifest or index states")
+		return errMissingEntry
+	} else if err := entries[index].writeExport(output); err != nil {
+		return err
 	}
-	return entries[index].writeExport(output)
+	if round := entries[index].Round; entries[index].Kind == kindRound && slices.Contains(file.IncompleteRounds, round) {
+		return &GapError{[]Gap{{Reason: GapIncompleteRounds, FirstRound: round, LastRound: round}}}
+	}
+	for _, auction := range auctions {
+		if int(auction.EntryIndex) == index {
+			auction.Round, err = entries[index].readOpeningRound()
+			return cmp.Or(err, newGapError(auction.listGaps()))
+		}
+	}
+	return nil
 }

@@ -51,10 +51,12 @@ func TestQueryReturnsExactlyTheTradersBidsOfEveryRange(t *testing.T) {
 						}
 					}
 				}
-				require.NoError(t, opened.QueryBids(t.Context(), identity, Range{first, end}, func(found Bid) error {
+				gaps := getGaps(t, opened.QueryBids(t.Context(), identity, Range{first, end}, func(found Bid) error {
 					actual = append(actual, fmt.Sprint(found.Round, found.Index, found.ID, string(found.Payload), found.ReceivedAt))
 					return nil
 				}))
+				isInside := (first == 0 || first >= startRound) && first < endRound && (end == 0 || (end > startRound && end <= endRound))
+				require.Equal(t, isInside || end == 1, gaps == nil, "rounds from %d to before %d", first, end)
 				require.Equal(t, expected, actual, "trader %d, rounds from %d to before %d", trader, first, end)
 			}
 		}
@@ -87,7 +89,7 @@ func TestEncryptedArchiveNeedsItsIdentity(t *testing.T) {
 	for _, secret := range [][]byte{stored.sealed.Trader[:], stored.sealed.ID[:], stored.Key[:], []byte(release.Key.String())} {
 		require.False(t, bytes.Contains(f.store.objects[formatFileName(0)], secret))
 	}
-	opened := requireValue(Open(t.Context(), f.store, f.Chain, Options{}))
+	opened := requireValue(Open(t.Context(), f.store, f.Chain, Options{Through: startRound}))
 	_, err := opened.Verify(t.Context(), VerifyOptions{})
 	require.ErrorIs(t, err, ErrEncrypted)
 	require.ErrorIs(t, opened.QueryBids(t.Context(), stored.sealed.Trader, Range{}, nil), ErrEncrypted)
@@ -176,7 +178,7 @@ func TestVerifyFindsGapsAndTruncations(t *testing.T) {
 	require.ErrorContains(t, err, "does not continue")
 
 	delete(f.store.objects, last)
-	opened := requireValue(Open(t.Context(), f.store, f.Chain, Options{IgnoresHead: true}))
+	opened := requireValue(Open(t.Context(), f.store, f.Chain, Options{IgnoresHead: true, Through: startRound}))
 	require.EqualValues(t, 3, requireValue(opened.Verify(t.Context(), VerifyOptions{})).FileCount)
 }
 

@@ -24,7 +24,8 @@ import (
 
 const (
 	// maxListAge is half of the time by which an auction's opening is always ahead of the command that sets it.
-	// So a list that is this recent when a round has opened has every auction that opens at it.
+	// So a list that is this recent when a round has opened has every auction that opens at it, unless an outage has delayed the command.
+	// That auction is archived with a later round, in an irregular file.
 	maxListAge = 5 * time.Second
 	// openingConcurrency auctions of one round are opened at once.
 	openingConcurrency = 4
@@ -43,10 +44,11 @@ type indexedAuction struct {
 	Name            string        `json:"name"`
 	Identity        network.Hash  `json:"identity"`
 	MayBeIncomplete bool          `json:"may_be_incomplete,omitzero"`
+	IsLost          bool          `json:"lost,omitzero"`
 }
 
 func newIndexedAuction(entryIndex uint32, described *entry) indexedAuction {
-	return indexedAuction{entryIndex, described.Round, described.auction.Name, described.auction.Identity, described.mayBeIncomplete}
+	return indexedAuction{entryIndex, described.Round, described.auction.Name, described.auction.Identity, described.mayBeIncomplete, described.Kind == kindLoss}
 }
 
 // computeAuctionTag lets the summaries find an auction like a trader. Its block in the index is empty.
@@ -179,12 +181,13 @@ func exportAuctions(ctx context.Context, connection *client.Client, opener Opene
 		entries[index] = exported
 		exports.Go(func() error {
 			if auction.Status == proof.AuctionCancelled {
-				history, err := json.Marshal(auction.Auction)
-				exported.Kind, exported.Lines = kindCancellation, []evidenceLine{{Object: history}}
-				return err
+				return exported.setHistory(kindCancellation)
 			}
 			opened, err := opener.OpenAuction(ctx, auction.Name)
-			if err != nil {
+			if errors.Is(err, client.ErrExpired) {
+				// Nothing brings the bids back, and to stop here would keep all later rounds from the archive.
+				return exported.setHistory(kindLoss)
+			} else if err != nil {
 				return err
 			}
 			return exported.readOpenedSets(func(output io.Writer) error { return connection.ExportAuction(ctx, output, opened) }, opened.Sets...)
@@ -193,16 +196,23 @@ func exportAuctions(ctx context.Context, connection *client.Client, opener Opene
 	return entries, exports.Wait()
 }
 
-func verifyCancellation(chain *network.Chain, cancellation *entry) (*proof.Auction, error) {
+// setHistory makes the auction's history the entry's only evidence.
+func (e *entry) setHistory(kind entryKind) error {
+	history, err := json.Marshal(e.auction)
+	e.Kind, e.Lines = kind, []evidenceLine{{Object: history}}
+	return err
+}
+
+func verifyHistory(chain *network.Chain, history *entry, expected proof.AuctionStatus) (*proof.Auction, error) {
 	var saved proof.Auction
-	if len(cancellation.Lines) != 1 || len(cancellation.records) > 0 {
+	if len(history.Lines) != 1 || len(history.records) > 0 {
 		return nil, errors.New("expected only the history of an auction")
-	} else if err := json.Unmarshal(cancellation.Lines[0].Object, &saved); err != nil {
+	} else if err := history.decodeFirstLine(&saved); err != nil {
 		return nil, err
 	}
 	verified, _, err := saved.Verify(chain.Rewind())
-	if err == nil && verified.Status != proof.AuctionCancelled {
-		err = fmt.Errorf("auction %q is %s, expected a cancelled one", verified.Name, verified.Status)
+	if err == nil && verified.Status != expected {
+		err = fmt.Errorf("auction %q is %s, expected a %s one", verified.Name, verified.Status, expected)
 	}
 	return verified, err
 }
@@ -210,15 +220,22 @@ func verifyCancellation(chain *network.Chain, cancellation *entry) (*proof.Aucti
 // checkAuctions compares what a query reads about the file's auctions with their audited entries.
 func (f *storedFile) checkAuctions(body *io.SectionReader, entries []*entry, index map[traderTag]blockRef) error {
 	var expected []indexedAuction
+	var counts manifest
 	for entryIndex, next := range entries {
 		if next.auction == nil {
 			continue
 		} else if _, isIndexed := index[computeAuctionTag(f.ArchiveID, next.auction.Name)]; !isIndexed {
 			return fmt.Errorf("its index lacks auction %q", next.auction.Name)
-		} else if next.Kind == kindAuction && next.auction.OpeningRound > next.Round {
+		} else if next.Kind != kindCancellation && next.auction.OpeningRound > next.Round {
 			return fmt.Errorf("auction %q opens at round %d, but is archived with round %d", next.auction.Name, next.auction.OpeningRound, next.Round)
 		}
 		expected = append(expected, newIndexedAuction(uint32(entryIndex), next))
+		counts.countAuction(next)
+	}
+	if f.IrregularEnd != nil &&
+		(f.IncompleteAuctionCount != counts.IncompleteAuctionCount || f.LostAuctionCount != counts.LostAuctionCount || f.LateAuctionCount != counts.LateAuctionCount) {
+		return fmt.Errorf("its manifest does not state the %d incomplete, %d lost and %d late auctions that the evidence shows",
+			counts.IncompleteAuctionCount, counts.LostAuctionCount, counts.LateAuctionCount)
 	}
 	stored, err := readJSON[[]indexedAuction](body, f.Auctions)
 	if err == nil && (!slices.Equal(stored, expected) || f.AuctionCount != uint64(len(expected))) {
@@ -233,17 +250,42 @@ type auctionLock struct {
 	name   string
 }
 
+func hasNamedMarket(chain *network.Chain) bool {
+	return len(chain.Genesis.Roster.Markets) > 0 ||
+		slices.ContainsFunc(chain.GetChangesAfter(0), func(change network.RosterChange) bool { return len(change.Roster.Markets) > 0 })
+}
+
+// checkCursor requires that the audited file archives, or leaves pending, each auction that the previous cursor leaves to it.
+// All markets share the numbers, so a new one is known to be this market's only if there has never been a second.
+func (f *storedFile) checkCursor(chain *network.Chain, previous auctionCursor) error {
+	if f.cursor.LastNumber < previous.LastNumber {
+		return fmt.Errorf("file %s has seen the auctions through number %d, but the file before it through %d", f.GetName(), f.cursor.LastNumber, previous.LastNumber)
+	}
+	known := slices.Sorted(slices.Values(slices.Concat(f.auctionNumbers, f.cursor.Pending)))
+	expected := slices.Clone(previous.Pending)
+	if !hasNamedMarket(chain) {
+		// One more than known has is enough to find a missing one.
+		for offset := range min(f.cursor.LastNumber-previous.LastNumber, uint64(len(known))+1) {
+			expected = append(expected, previous.LastNumber+1+offset)
+		}
+	}
+	for _, number := range expected {
+		if _, isKnown := slices.BinarySearch(known, number); !isKnown {
+			return fmt.Errorf("the archive lacks the auction with number %d: file %s neither has it nor lists it as pending", number, f.GetName())
+		}
+	}
+	return nil
+}
+
 // checkLocks uses that the network numbers its locks in the order of their opening rounds. All markets share those numbers,
 // so a gap shows nothing if there has been a second market.
 func checkLocks(chain *network.Chain, locks []auctionLock) error {
-	hasNamedMarket := len(chain.Genesis.Roster.Markets) > 0 ||
-		slices.ContainsFunc(chain.GetChangesAfter(0), func(change network.RosterChange) bool { return len(change.Roster.Markets) > 0 })
 	slices.SortFunc(locks, func(a, b auctionLock) int { return cmp.Compare(a.number, b.number) })
 	for index := 1; index < len(locks); index++ {
 		switch previous, next := locks[index-1], locks[index]; {
 		case next.number == previous.number:
 			return fmt.Errorf("the archive has auction %q twice", next.name)
-		case next.number > previous.number+1 && !hasNamedMarket:
+		case next.number > previous.number+1 && !hasNamedMarket(chain):
 			return fmt.Errorf("the archive lacks %d auctions that opened between %q and %q", next.number-previous.number-1, previous.name, next.name)
 		}
 	}

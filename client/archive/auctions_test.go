@@ -6,15 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	rules "github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// exportAuctionEntry returns a locked auction of log, which has one closing round and no bids.
-func (f *fixture) exportAuctionEntry(log *auctiontest.Log, name string) *entry {
+// exportAuctionEntry returns a locked auction of log, which has one closing round with one bid of each of traders.
+func (f *fixture) exportAuctionEntry(log *auctiontest.Log, name string, traders ...int) *entry {
 	state := log.FindAuction(name)
 	var records [][]byte
 	for _, index := range state.RecordIndexes {
@@ -31,13 +33,22 @@ func (f *fixture) exportAuctionEntry(log *auctiontest.Log, name string) *entry {
 		built.Attestations = append(built.Attestations, attestation)
 	}
 	opened := requireValue(requireValue(proof.VerifyAuction(f.Chain, name, records)).AddProof(f.Chain, built))
-	set, key := proof.ComputeBidSet(state.ClosingRounds[0], nil), f.Gateways[0].Key
+	target := requireValue(opened.GetTarget(f.Chain.ID, state.ClosingRounds[0]))
+	var bids []*bid.Sealed
+	var hashes []network.Hash
+	for index, trader := range traders {
+		bids = append(bids, requireValue(requireValue(bid.NewSealer(target)).Encapsulate(f.getTrader(trader)).Seal(bid.NewID(), []byte(name))))
+		hashes = append(hashes, bids[index].ComputeHash())
+	}
+	keys := requireValue(requireValue(bid.NewOpener(target, release.Key)).DeriveFinalKeys(bids))
+	set, key := proof.ComputeBidSet(state.ClosingRounds[0], hashes), f.Gateways[0].Key
 	export := proof.RoundExport{Chain: f.Chain, Entry: f.GetEntry(set.Round), BidSet: proof.SignBidSet(set, key, opened.Identity, 0), Root: set.GetRoot()}
+	export.Root.MayBeIncomplete, export.GetBid = f.isMarking, func(index int) (*bid.Sealed, error) { return bids[index], nil }
 	export.Root.Sign(key, opened.Identity, 0)
-	exported := &entry{Kind: kindAuction, Round: opened.OpeningRound, auction: opened}
+	exported := &entry{Kind: kindAuction, Round: opened.OpeningRound, auction: opened, mayBeIncomplete: f.isMarking}
 	require.NoError(f.t, exported.readExport(func(output io.Writer) error {
 		return proof.ExportAuction(output, f.Chain.ID, opened, []proof.RoundExport{export})
-	}, nil))
+	}, func(index int) recordHeader { return recordHeader{Key: keys[index]} }))
 	return exported
 }
 
@@ -69,4 +80,32 @@ func TestVerifyFindsAnOmittedOrRepeatedAuction(t *testing.T) {
 
 	f.CreateMarket("power", f.NewNode(network.RoleGateway, 10))
 	require.NoError(t, verifyAuctions("first", "third"), "the other lock may be another market's")
+}
+
+func TestVerifyFindsAnAuctionThatLeavesTheCursorUnarchived(t *testing.T) {
+	const openingRound = 20
+	verifyCursors := func(hasSecondMarket bool, before, after auctionCursor) error {
+		f := newFixture(t, false)
+		log := auctiontest.New(t, f.Network)
+		log.CommitCommands(2, log.NewCreate("first", 7, openingRound), log.NewCreate("last", 7, openingRound))
+		log.CommitLocks(openingRound)
+		rounds := []roundEntries{
+			{round: f.exportEntry(openingRound - 1), cursor: before},
+			{round: f.exportEntry(openingRound), cursor: after, auctions: []*entry{f.exportAuctionEntry(log, "first")}},
+		}
+		if hasSecondMarket {
+			f.CreateMarket("power", f.NewNode(network.RoleGateway, 10))
+		}
+		f.writeFiles(0, rounds...)
+		_, err := f.verifyStore(f.store, VerifyOptions{})
+		return err
+	}
+	const omission = "lacks the auction with number 2"
+	require.NoError(t, verifyCursors(false, auctionCursor{}, auctionCursor{LastNumber: 1}))
+	require.ErrorContains(t, verifyCursors(false, auctionCursor{}, auctionCursor{LastNumber: 2}), omission)
+	require.ErrorContains(t, verifyCursors(true, auctionCursor{2, []uint64{1, 2}}, auctionCursor{LastNumber: 2}), omission)
+	require.NoError(t, verifyCursors(true, auctionCursor{}, auctionCursor{LastNumber: 2}), "the number may be another market's")
+
+	err := verifyCursors(false, auctionCursor{}, auctionCursor{2, []uint64{2}})
+	knownbug.ExpectFailure(t, "an auction that has opened is listed as pending", func(t require.TestingT) { require.Error(t, err) })
 }

@@ -32,7 +32,7 @@ type fileBuilder struct {
 func newFileBuilder(a *Archive) *fileBuilder {
 	_, next := a.GetRounds()
 	b := &fileBuilder{blocks: map[traderTag][]byte{}}
-	b.manifest = manifest{origin: a.origin, File: File{Sequence: a.fileCount, FirstRound: next, LastRound: next - 1}, Previous: a.lastHash}
+	b.manifest = manifest{origin: a.origin, File: File{Sequence: a.fileCount, FirstRound: next, LastRound: next - 1}, Previous: a.lastHash, IrregularEnd: new(a.irregularEnd)}
 	b.compressor, _ = zstd.NewWriter(&b.entries, zstd.WithEncoderConcurrency(1)) // The option is valid.
 	return b
 }
@@ -72,7 +72,7 @@ func (b *fileBuilder) addEntry(added *entry) error {
 	if added.auction != nil {
 		b.auctions = append(b.auctions, newIndexedAuction(b.entryCount, added))
 		b.blocks[computeAuctionTag(b.manifest.ArchiveID, added.auction.Name)] = nil
-		b.manifest.AuctionCount++
+		b.manifest.countAuction(added)
 	} else if added.mayBeIncomplete {
 		b.manifest.IncompleteRounds = append(b.manifest.IncompleteRounds, added.Round)
 	}
@@ -82,7 +82,7 @@ func (b *fileBuilder) addEntry(added *entry) error {
 
 // encodedFile is ready for the store.
 type encodedFile struct {
-	File
+	manifest
 	data, firstLine []byte
 }
 
@@ -113,7 +113,7 @@ func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, recipients []a
 	}
 	data := buffer.Bytes()[maxManifestSize-len(line):]
 	copy(data, line)
-	return &encodedFile{stated.File, data, line}, nil
+	return &encodedFile{*stated, data, line}, nil
 }
 
 func (b *fileBuilder) writeBody(output io.Writer, recipients []age.Recipient) error {

@@ -3,6 +3,7 @@ package archive
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
@@ -27,6 +28,8 @@ const (
 	kindAuction entryKind = "auction"
 	// kindCancellation entries have the history of a cancelled auction, whose bids nobody can read.
 	kindCancellation entryKind = "cancellation"
+	// kindLoss entries have the history of an auction whose bids had expired.
+	kindLoss entryKind = "loss"
 )
 
 // entry is an export without its sealed bids, which are in the records.
@@ -38,7 +41,7 @@ type entry struct {
 
 	records         []record
 	mayBeIncomplete bool
-	// auction is set for the two kinds of auctions, once the writer or an audit has read it.
+	// auction is set for every kind but kindRound, once the writer or an audit has read it.
 	auction *proof.Auction
 }
 
@@ -47,6 +50,22 @@ func (e *entry) decodeFirstLine(value any) error {
 		return fmt.Errorf("the %s entry of round %d has no evidence", e.Kind, e.Round)
 	}
 	return json.Unmarshal(e.Lines[0].Object, value)
+}
+
+// readOpeningRound returns Round for a cancellation. It verifies nothing.
+func (e *entry) readOpeningRound() (network.Round, error) {
+	type history struct {
+		OpeningRound network.Round `json:"opening_round"`
+	}
+	var line struct {
+		history
+		Export struct{ Auction history } `json:"auction_export"`
+	}
+	if e.Kind == kindCancellation {
+		return e.Round, nil
+	}
+	err := e.decodeFirstLine(&line)
+	return cmp.Or(line.Export.Auction.OpeningRound, line.OpeningRound, e.Round), err
 }
 
 // evidenceLine is a line of an export that is no bid.

@@ -32,8 +32,10 @@ type storedFile struct {
 	// hash is that of the first line.
 	hash    network.Hash
 	content *io.SectionReader
-	// locks is set by an audit.
-	locks []auctionLock
+	// The remaining fields are set by an audit.
+	locks          []auctionLock
+	auctionNumbers []uint64
+	cursor         auctionCursor
 }
 
 // objectReader reads an object of a store, whose first bytes it has.
@@ -186,7 +188,7 @@ func (f *storedFile) decodeEntries(body *io.SectionReader) (entries []*entry, _ 
 			return entries, nil
 		case err != nil:
 			return nil, fmt.Errorf("entry after round %d: %w", expected, err)
-		case !slices.Contains([]entryKind{kindRound, kindAuction, kindCancellation}, next.Kind):
+		case !slices.Contains([]entryKind{kindRound, kindAuction, kindCancellation, kindLoss}, next.Kind):
 			return nil, fmt.Errorf("entry %d has the kind %.40q, which needs a later version", len(entries), next.Kind)
 		case next.Round != expected || expected < f.FirstRound || expected > f.LastRound:
 			return nil, fmt.Errorf("entry %d is of round %d, expected round %d and at most %d", len(entries), next.Round, expected, f.LastRound)

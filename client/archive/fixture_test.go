@@ -84,6 +84,8 @@ type fixture struct {
 	store    *memoryStore
 	identity *age.HybridIdentity
 	options  WriterOptions
+	// isMarking marks the exported bid sets as incomplete.
+	isMarking bool
 }
 
 const startRound network.Round = 3
@@ -139,12 +141,13 @@ func (f *fixture) exportEntry(round network.Round, traders ...int) *entry {
 		Chain: f.Chain, Entry: scheduled, Proof: proof.Proof{Release: release, Attestations: epoch.Attest(release, epoch.Verified.Roster.Threshold)},
 		BidSet: proof.SignBidSet(set, key, f.Chain.ID, version), Root: set.GetRoot(), GetBid: func(index int) (*bid.Sealed, error) { return bids[index], nil },
 	}
+	export.Root.MayBeIncomplete = f.isMarking
 	export.Root.Sign(key, f.Chain.ID, version)
 	if len(bids) > 0 {
 		times.Sign(key, f.Chain.ID, version, hashes)
 		export.Times = proof.TimeRanges{times}
 	}
-	exported := &entry{Kind: kindRound, Round: round}
+	exported := &entry{Kind: kindRound, Round: round, mayBeIncomplete: f.isMarking}
 	require.NoError(f.t, exported.readExport(func(output io.Writer) error { return proof.ExportRound(output, export) }, func(index int) recordHeader {
 		return recordHeader{ReceivedAt: times.ReceivedAt[index], Key: keys[index]}
 	}))
@@ -170,7 +173,7 @@ func (f *fixture) listEntries(count network.Round) (entries []*entry) {
 
 // openArchive has only the network file.
 func (f *fixture) openArchive(store Store) (*Archive, error) {
-	return Open(f.t.Context(), store, network.NewChain(f.Genesis), Options{Identities: []age.Identity{f.identity}})
+	return Open(f.t.Context(), store, network.NewChain(f.Genesis), Options{Identities: []age.Identity{f.identity}, Through: startRound})
 }
 
 func (f *fixture) verifyStore(store Store, options VerifyOptions) (Report, error) {

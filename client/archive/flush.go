@@ -45,7 +45,7 @@ func (w *Writer) Flush(ctx context.Context) (err error) {
 	if err := w.repeatAttempt(ctx, func() error { return w.storeFile(ctx, file, hash) }); err != nil {
 		return err
 	}
-	a.fileCount, a.last, a.lastHash = file.Sequence+1, file.File, hash
+	a.setLastFile(&file.manifest, hash)
 	if w.encoded = nil; w.options.OnStored != nil {
 		w.options.OnStored(file.File)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
@@ -69,7 +70,10 @@ type File struct {
 	AuctionCount uint64 `json:"auction_count"`
 	// IncompleteRounds may lack acknowledged bids, after a recovery of the gateways.
 	IncompleteRounds []network.Round `json:"incomplete_rounds,omitempty"`
-	IsEncrypted      bool            `json:"encrypted"`
+	// IncompleteAuctionCount auctions have such a closing round. The bids of LostAuctionCount had expired. Earlier versions state neither.
+	IncompleteAuctionCount uint64 `json:"incomplete_auction_count,omitzero"`
+	LostAuctionCount       uint64 `json:"lost_auction_count,omitzero"`
+	IsEncrypted            bool   `json:"encrypted"`
 }
 
 // GetName returns the file's name in its store.
@@ -80,6 +84,10 @@ type manifest struct {
 	File
 	// Previous is the SHA-256 of the previous file's first line, and zero in file 0.
 	Previous network.Hash `json:"previous"`
+	// IrregularEnd is the sequence after that of the last earlier irregular file, or 0. Earlier versions have none.
+	IrregularEnd *uint64 `json:"irregular_end,omitempty"`
+	// LateAuctionCount auctions have opened before the round with which they are archived.
+	LateAuctionCount uint64 `json:"late_auction_count,omitzero"`
 	// The content is all that follows the first line: the summaries, and then the body.
 	SummariesSize int64        `json:"summaries_size"`
 	ContentSize   int64        `json:"content_size"`
@@ -93,6 +101,20 @@ type manifest struct {
 	Auctions      blockRef `json:"auctions"`
 }
 
+// countAuction takes the entry of an auction, with the fields that the writer or an audit sets.
+func (m *manifest) countAuction(counted *entry) {
+	m.AuctionCount++
+	if counted.mayBeIncomplete {
+		m.IncompleteAuctionCount++
+	}
+	if counted.Kind == kindLoss {
+		m.LostAuctionCount++
+	}
+	if counted.Kind != kindCancellation && counted.auction.OpeningRound < counted.Round {
+		m.LateAuctionCount++
+	}
+}
+
 // head is written after each file, so a crash can leave it one file behind.
 type head struct {
 	origin
@@ -100,6 +122,8 @@ type head struct {
 	LastFile  network.Hash `json:"last_file"`
 	// IsEncrypted is set once a writer has had a recipient, even before its first file.
 	IsEncrypted bool `json:"encrypted,omitzero"`
+	// FileDuration is the writer's option, in nanoseconds.
+	FileDuration time.Duration `json:"file_duration,omitzero"`
 	// RosterChanges show the exchange's root keys to a reader that has only the network file.
 	RosterChanges []network.RosterChange `json:"roster_changes,omitempty"`
 }

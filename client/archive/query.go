@@ -43,20 +43,22 @@ type traderBlock struct {
 	bids []Bid
 }
 
-// QueryBids calls visit for each bid of trader in rounds, by round and then in the round's order. An auction counts to its opening round.
+// QueryBids calls visit for each bid of trader in rounds, by round and then in the round's order. An auction counts to its opening round,
+// but follows the round with which it is archived.
+// After the last bid it returns a *GapError, unless the archive has all of rounds without a mark.
 // Each bid has its trader's valid signature.
 // That it is in its round, with that time and payload, and that no other is, rests on the archiver's signature; see Verify.
 func (a *Archive) QueryBids(ctx context.Context, trader network.Identity, rounds Range, visit func(Bid) error) error {
-	search := fileSearch{Archive: a, tag: computeTag(a.origin.ArchiveID, trader)}
-	var err error
-	if search.first, search.end, err = a.findFiles(ctx, rounds); err != nil {
+	selected, err := a.selectRange(ctx, rounds, false)
+	if err != nil {
 		return err
 	}
-	return pipeline.Run(ctx, readConcurrency, func(ctx context.Context, submit pipeline.SubmitFunc[traderBlock]) error {
+	search := fileSearch{Archive: a, tag: computeTag(a.origin.ArchiveID, trader), first: selected.first, end: selected.end}
+	err = pipeline.Run(ctx, readConcurrency, func(ctx context.Context, submit pipeline.SubmitFunc[traderBlock]) error {
 		search.visit = func(sequence uint64) error {
 			return submit(func() (block traderBlock, err error) {
 				if block, err = a.findBlock(ctx, sequence, search.tag); err == nil && block.ref.Size > 0 && block.ref.Size <= maxPrefetchedBlockSize {
-					err = a.openBlock(ctx, block, trader, rounds, func(bids []Bid) error {
+					err = a.openBlock(ctx, block, trader, selected, func(bids []Bid) error {
 						block.bids = append(block.bids, bids...)
 						return nil
 					})
@@ -64,7 +66,11 @@ func (a *Archive) QueryBids(ctx context.Context, trader network.Identity, rounds
 				return block, err
 			})
 		}
-		return search.visitFiles(ctx)
+		err := search.visitFiles(ctx)
+		for index := 0; index < len(selected.lateFiles) && err == nil; index++ {
+			err = search.visit(selected.lateFiles[index])
+		}
+		return err
 	}, func(block traderBlock) error {
 		visitAll := func(bids []Bid) (err error) {
 			for index := 0; index < len(bids) && err == nil; index++ {
@@ -73,10 +79,11 @@ func (a *Archive) QueryBids(ctx context.Context, trader network.Identity, rounds
 			return err
 		}
 		if block.ref.Size > maxPrefetchedBlockSize {
-			return a.openBlock(ctx, block, trader, rounds, visitAll)
+			return a.openBlock(ctx, block, trader, selected, visitAll)
 		}
 		return visitAll(block.bids)
 	})
+	return cmp.Or(err, newGapError(selected.gaps))
 }
 
 // findBlock returns a ref of size 0 if the file has no bid of the trader.
@@ -98,8 +105,8 @@ type recordRun struct {
 	auction indexedAuction
 }
 
-// listRuns returns the records of trader in rounds, in runs of at most signatureChunkSize.
-func (b traderBlock) listRuns(trader network.Identity, rounds Range) (runs []recordRun, err error) {
+// listRuns returns the records of trader in the selected rounds, in runs of at most signatureChunkSize.
+func (b traderBlock) listRuns(trader network.Identity, selected *selection) (runs []recordRun, err error) {
 	defer annotateError(&err, b.file.Sequence)
 	records, err := readRecords(b.body, b.ref)
 	var auctions []indexedAuction
@@ -118,7 +125,7 @@ func (b traderBlock) listRuns(trader network.Identity, rounds Range) (runs []rec
 			auction = auctions[0]
 		}
 		// Two traders can share a tag.
-		if next.sealed.Trader != trader || !rounds.contains(cmp.Or(auction.Round, next.sealed.Round)) {
+		if next.sealed.Trader != trader || !selected.rounds.contains(cmp.Or(selected.openingRounds[auction.Name], auction.Round, next.sealed.Round)) {
 			continue
 		}
 		if last := len(runs) - 1; last < 0 || runs[last].auction != auction || len(runs[last].records) == signatureChunkSize {
@@ -129,8 +136,8 @@ func (b traderBlock) listRuns(trader network.Identity, rounds Range) (runs []rec
 	return runs, nil
 }
 
-func (a *Archive) openBlock(ctx context.Context, block traderBlock, trader network.Identity, rounds Range, visit func([]Bid) error) error {
-	runs, err := block.listRuns(trader, rounds)
+func (a *Archive) openBlock(ctx context.Context, block traderBlock, trader network.Identity, selected *selection, visit func([]Bid) error) error {
+	runs, err := block.listRuns(trader, selected)
 	if err != nil {
 		return err
 	}

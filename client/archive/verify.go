@@ -38,44 +38,50 @@ type Report struct {
 	BidCount     uint64        `json:"bid_count"`
 	AuctionCount uint64        `json:"auction_count"`
 	// LastFileHash covers that file and all before it.
-	LastFileHash         network.Hash `json:"last_file_hash"`
-	IncompleteRoundCount uint64       `json:"incomplete_round_count"`
-	// UnanchoredRoundCount includes the closing rounds of auctions. It is nil with SkipsBids.
+	LastFileHash network.Hash `json:"last_file_hash"`
+	// IncompleteRoundCount has the marked rounds, and one for each gap of the reason GapIncompleteAuction.
+	IncompleteRoundCount uint64 `json:"incomplete_round_count"`
+	// These two include the closing rounds of auctions, and are nil with SkipsBids. The network may have decided an undecided round later.
 	UnanchoredRoundCount *uint64 `json:"unanchored_round_count,omitempty"`
+	UndecidedRoundCount  *uint64 `json:"undecided_round_count,omitempty"`
+	// Gaps are those of VerifyOptions.Rounds.
+	Gaps []Gap `json:"gaps,omitempty"`
 }
 
+// anchorCounts counts bid sets across concurrent audits.
+type anchorCounts struct{ unanchored, undecided atomic.Uint64 }
+
 // Verify fails if a file is missing, truncated or changed, if the files leave out a round, if a round is not what its evidence
-// shows, or if a query would give another answer than an audit of the rounds. In a network with one market, it also fails if an
-// auction is missing between two that it has audited. Only the head shows that the last files are missing.
-// So compare the report's LastRound with the round that the archive should have reached.
+// shows, or if a query would give another answer than an audit of the rounds. It also fails if an auction is missing that a file has
+// listed as pending or, in a network with one market, that precedes one that a file has or lists. If the files are
+// valid but the rounds have gaps, it returns the whole report with a *GapError.
 func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Report, _ error) {
 	first, end, err := a.findFiles(ctx, options.Rounds)
 	if err == nil {
 		_, err = a.checkNoLaterFile(ctx)
 	}
-	var previousHash network.Hash
-	expectedRound := a.origin.StartRound
+	var previous *storedFile
 	if err == nil && first > 0 {
-		var previous *storedFile
 		if previous, err = a.openFile(ctx, first-1); err == nil {
-			previousHash, expectedRound = previous.hash, previous.LastRound+1
+			previous.cursor, err = readJSON[auctionCursor](previous.getSummaries(), previous.AuctionCursor)
+			annotateError(&err, first-1)
 		}
 	}
 	if err != nil {
 		return report, err
 	}
-	var unanchoredCount atomic.Uint64
+	var counts anchorCounts
 	var locks []auctionLock
 	err = pipeline.Run(ctx, verifyConcurrency, func(ctx context.Context, submit pipeline.SubmitFunc[*storedFile]) (err error) {
 		for sequence := first; sequence < end && err == nil; sequence++ {
-			err = submit(func() (*storedFile, error) { return a.verifyFile(ctx, sequence, options.SkipsBids, &unanchoredCount) })
+			err = submit(func() (*storedFile, error) { return a.verifyFile(ctx, sequence, options.SkipsBids, &counts) })
 		}
 		return err
 	}, func(file *storedFile) error {
-		if file.Previous != previousHash || file.FirstRound != expectedRound || file.LastRound < file.FirstRound {
-			return fmt.Errorf("file %s, with rounds %d to %d, does not continue the file before it at round %d", file.GetName(), file.FirstRound, file.LastRound, expectedRound)
+		if err := a.checkSuccessor(previous, file, options.SkipsBids); err != nil {
+			return err
 		}
-		if previousHash, expectedRound = file.hash, file.LastRound+1; report.FileCount == 0 {
+		if previous, file.content = file, nil; report.FileCount == 0 {
 			report.FirstRound = file.FirstRound
 		}
 		report.FileCount, report.LastRound, report.LastFileHash = report.FileCount+1, file.LastRound, file.hash
@@ -89,9 +95,40 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 		err = checkLocks(a.chain, locks)
 	}
 	if !options.SkipsBids {
-		report.UnanchoredRoundCount = new(unanchoredCount.Load())
+		report.UnanchoredRoundCount, report.UndecidedRoundCount = new(counts.unanchored.Load()), new(counts.undecided.Load())
 	}
-	return report, err
+	if err != nil {
+		return report, err
+	}
+	selected, err := a.selectRange(ctx, options.Rounds, options.SkipsBids)
+	if err != nil {
+		return report, err
+	}
+	for _, gap := range selected.gaps {
+		if gap.Reason == GapIncompleteAuction {
+			report.IncompleteRoundCount++
+		}
+	}
+	report.Gaps = selected.gaps
+	return report, newGapError(report.Gaps)
+}
+
+// checkSuccessor takes nil for the file before the first.
+func (a *Archive) checkSuccessor(previous, file *storedFile, skipsBids bool) error {
+	var hash network.Hash
+	round, irregularEnd := a.origin.StartRound, uint64(0)
+	if previous != nil {
+		hash, round, irregularEnd = previous.hash, previous.LastRound+1, previous.computeNextIrregularEnd()
+	}
+	switch {
+	case file.Previous != hash || file.FirstRound != round || file.LastRound < file.FirstRound:
+		return fmt.Errorf("file %s, with rounds %d to %d, does not continue the file before it at round %d", file.GetName(), file.FirstRound, file.LastRound, round)
+	case file.IrregularEnd != nil && *file.IrregularEnd != irregularEnd:
+		return fmt.Errorf("file %s has irregular_end %d, expected %d, so a query would miss a mark", file.GetName(), *file.IrregularEnd, irregularEnd)
+	case previous == nil || skipsBids:
+		return nil
+	}
+	return file.checkCursor(a.chain, previous.cursor)
 }
 
 // checkNoLaterFile finds a gap behind an old head, and returns the result of listFiles. A running writer adds files, but leaves no gap.
@@ -105,7 +142,7 @@ func (a *Archive) checkNoLaterFile(ctx context.Context) ([]uint64, error) {
 	return sequences, err
 }
 
-func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids bool, unanchoredCount *atomic.Uint64) (_ *storedFile, err error) {
+func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids bool, counts *anchorCounts) (_ *storedFile, err error) {
 	file, err := a.openFile(ctx, sequence)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("the archive has a gap: %w", err)
@@ -124,6 +161,9 @@ func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids boo
 	if err == nil {
 		err = a.checkSummaries(ctx, file, index)
 	}
+	if err == nil {
+		file.cursor, err = readJSON[auctionCursor](file.getSummaries(), file.AuctionCursor)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -136,8 +176,10 @@ func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids boo
 				return fmt.Errorf("%s entry of round %d: %w", next.Kind, next.Round, err)
 			}
 			for _, set := range sets {
-				if next.mayBeIncomplete = next.mayBeIncomplete || set.SignedRoot.MayBeIncomplete; !set.Opening.Anchored {
-					unanchoredCount.Add(1)
+				if next.mayBeIncomplete = next.mayBeIncomplete || set.SignedRoot.MayBeIncomplete; set.Opening.AnchorStatus == proof.Unanchored {
+					counts.unanchored.Add(1)
+				} else if !set.Opening.Anchored {
+					counts.undecided.Add(1)
 				}
 			}
 			return nil
@@ -151,7 +193,10 @@ func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids boo
 		if next.mayBeIncomplete && next.Kind == kindRound {
 			marked = append(marked, next.Round)
 		}
-		if next.Kind == kindAuction {
+		if next.auction != nil {
+			file.auctionNumbers = append(file.auctionNumbers, next.auction.Number)
+		}
+		if next.Kind == kindAuction || next.Kind == kindLoss {
 			file.locks = append(file.locks, auctionLock{next.auction.LockNumber, next.auction.Name})
 		}
 	}
@@ -191,7 +236,10 @@ func (a *Archive) auditEntry(ctx context.Context, audited *entry) (sets []*proof
 	err := pipeOutput(audited.writeExport, func(export io.Reader) (err error) {
 		switch audited.Kind {
 		case kindCancellation:
-			audited.auction, err = verifyCancellation(a.chain, audited)
+			audited.auction, err = verifyHistory(a.chain, audited, proof.AuctionCancelled)
+			return err
+		case kindLoss:
+			audited.auction, err = verifyHistory(a.chain, audited, proof.AuctionLocked)
 			return err
 		case kindAuction:
 			audit, err := proof.AuditAuction(ctx, a.chain, export, checkRecord)

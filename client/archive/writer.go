@@ -18,7 +18,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // DefaultFileDuration is the default of WriterOptions.FileDuration.
@@ -33,6 +35,9 @@ const (
 	maxPendingBytes   = 128 << 20
 	// After maxStallDuration without a round, the unfinished file is stored. The gateways may have lost its bids.
 	maxStallDuration = 30 * time.Second
+	// anchorDecisionTimeout outlasts a restart of a registry node, and several retransmissions.
+	anchorDecisionTimeout = 15 * time.Second
+	anchorPollInterval    = time.Second
 )
 
 // WriterOptions configure a Writer. GetCredential and GetChain are required.
@@ -145,7 +150,8 @@ func (w *Writer) writeHead(ctx context.Context, write func(context.Context, stri
 	}
 	chain := w.archive.chain
 	line, err := signLine(headDomain, head{
-		origin: w.archive.origin, FileCount: fileCount, LastFile: lastHash, IsEncrypted: len(w.options.Recipients) > 0, RosterChanges: chain.GetChangesAfter(0),
+		origin: w.archive.origin, FileCount: fileCount, LastFile: lastHash, IsEncrypted: len(w.options.Recipients) > 0,
+		FileDuration: w.options.FileDuration, RosterChanges: chain.GetChangesAfter(0),
 	}, signer)
 	if err == nil {
 		err = write(ctx, headName, line)
@@ -241,8 +247,23 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 	})
 }
 
+// waitForAnchorDecision gives late countersignatures the time to arrive, because a file never changes. It returns a copy of opened that has them.
+// It counts from the trigger time, so a writer is at most anchorDecisionTimeout behind, however many rounds stay undecided.
+func waitForAnchorDecision(ctx context.Context, connection *client.Client, opened client.OpenedRound) *client.OpenedRound {
+	deadline := connection.GetChain().Genesis.GetTriggerTime(opened.Release.Round).Add(anchorDecisionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, min(time.Until(deadline), anchorDecisionTimeout))
+	defer cancel()
+	for opened.AnchorStatus == proof.Undecided && wakeup.Sleep(ctx, anchorPollInterval) {
+		if fetched, err := connection.GetProof(ctx, opened.Release.Round); err == nil {
+			opened.AnchorStatus, opened.Anchor, opened.Denials = fetched.Opening.AnchorStatus, fetched.Proof.Anchor, fetched.Proof.Denials
+		}
+	}
+	return &opened
+}
+
 func exportRound(ctx context.Context, connection *client.Client, opened *client.OpenedRound) (*entry, error) {
 	exported := &entry{Kind: kindRound, Round: opened.Release.Round}
+	opened = waitForAnchorDecision(ctx, connection, *opened)
 	return exported, exported.readOpenedSets(func(output io.Writer) error { return connection.ExportRound(ctx, output, opened) }, opened)
 }
 

@@ -34,8 +34,9 @@ func (f *storeFlags) addFlags(command *cobra.Command) {
 	requireFlags(command, "store")
 }
 
-func (f *storeFlags) openArchive(ctx context.Context, store archive.Store, chain *network.Chain, identities []age.Identity) (*archive.Archive, error) {
-	opened, err := archive.Open(ctx, store, chain, archive.Options{Identities: identities, IgnoresHead: f.ignoresHead})
+func (f *storeFlags) openArchive(ctx context.Context, store archive.Store, chain *network.Chain, options archive.Options) (*archive.Archive, error) {
+	options.IgnoresHead = f.ignoresHead
+	opened, err := archive.Open(ctx, store, chain, options)
 	if errors.Is(err, credential.ErrUnknownIssuer) {
 		err = fmt.Errorf(`%w; if the root key was replaced, give --rosters, or start "archive run", which adds the rosters to the head`, err)
 	} else if errors.Is(err, archive.ErrNoHead) || errors.Is(err, archive.ErrTruncated) {
@@ -53,6 +54,7 @@ func attachArchive(command *cobra.Command, run func(*archive.Archive, *network.C
 	flags.addFlags(command)
 	loadChain := addVerifierFlags(command)
 	identityPaths := command.Flags().StringArray("identity", nil, "decrypt with the age identities in `FILE` (repeatable)")
+	command.Flags().Bool("accept-incomplete", false, "succeed although rounds or auctions are marked as incomplete, lost or outside the archive")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		chain, chainErr := loadChain()
 		identities, identityErr := loadIdentities(*identityPaths)
@@ -60,8 +62,15 @@ func attachArchive(command *cobra.Command, run func(*archive.Archive, *network.C
 		if err := errors.Join(chainErr, identityErr, storeErr); err != nil {
 			return err
 		}
-		opened, err := flags.openArchive(command.Context(), store, chain, identities)
+		through, err := readRoundFlag(command, chain.Genesis, "through")
+		if err != nil {
+			return err
+		}
+		opened, err := flags.openArchive(command.Context(), store, chain, archive.Options{Identities: identities, Through: through})
 		if err == nil {
+			if first, next := opened.GetRounds(); through != 0 && (through >= next || through < first) {
+				return fmt.Errorf("the archive lacks round %d: it has %s", through, describeArchivedRounds(chain.Genesis, first, next))
+			}
 			err = run(opened, chain, arguments)
 		}
 		if errors.Is(err, archive.ErrEncrypted) {
@@ -70,6 +79,29 @@ func attachArchive(command *cobra.Command, run func(*archive.Archive, *network.C
 		return err
 	}
 	return command
+}
+
+// splitGaps returns the gaps of an *archive.GapError, and any other error.
+func splitGaps(err error) ([]archive.Gap, error) {
+	if incomplete, hasGaps := errors.AsType[*archive.GapError](err); hasGaps {
+		return incomplete.Gaps, nil
+	}
+	return nil, err
+}
+
+// reportGaps names each gap, and fails if there is one that --accept-incomplete has not accepted.
+func reportGaps(command *cobra.Command, genesis *network.Genesis, gaps []archive.Gap) error {
+	var advice string
+	for _, gap := range gaps {
+		printNote(command, "warning: %s (due from %s to %s)", gap, formatTime(genesis.GetTriggerTime(gap.FirstRound)), formatTime(genesis.GetTriggerTime(gap.LastRound)))
+		if gap.Reason == archive.GapNotArchived {
+			advice = "the range exceeds the archive, the store was set back or its archiver has stopped, so check --from and --to, or "
+		}
+	}
+	if isAccepted, _ := command.Flags().GetBool("accept-incomplete"); isAccepted || len(gaps) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the result is complete except for the %d gaps above; %sgive --accept-incomplete to accept them", len(gaps), advice)
 }
 
 func loadIdentities(paths []string) (identities []age.Identity, _ error) {
@@ -87,10 +119,11 @@ func loadIdentities(paths []string) (identities []age.Identity, _ error) {
 	return identities, nil
 }
 
-// addTimeRangeFlags adds --from and --to. The result returns the rounds whose trigger times are in that range.
+// addTimeRangeFlags adds --from, --to and --through. The result returns the rounds whose trigger times are in that range.
 func addTimeRangeFlags(command *cobra.Command) func(*network.Genesis) (archive.Range, error) {
 	command.Flags().String("from", "", "only rounds that are due at or after this `TIME`: RFC 3339, a date in UTC, or a round")
 	command.Flags().String("to", "", "only rounds that are due before this `TIME`")
+	command.Flags().String("through", "", "fail unless the archive has the first round that is not due before this `TIME` (default without --to: the time of two files ago, at least 10m)")
 	return func(genesis *network.Genesis) (archive.Range, error) {
 		first, firstErr := readRoundFlag(command, genesis, "from")
 		end, endErr := readRoundFlag(command, genesis, "to")
@@ -133,35 +166,35 @@ func parseOfflineRound(genesis *network.Genesis, text string) (network.Round, er
 func newArchiveVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "verify", Short: "Check offline that an archive has no gap or change, and audit its rounds", Args: cobra.NoArgs,
-		Long: "Audits every round as \"round audit\" does, and checks the indexes that a query uses. Only head.json shows that the last files\n" +
-			"were removed, and an old copy of it can hide that. So give --through, with a time that the archive must have reached.",
+		Long: "Audits every round as \"round audit\" does, and checks the indexes that a query uses. It fails if a round or auction of the range\n" +
+			"is marked as incomplete, lost or not archived. Without --to or --through, the range reaches to about 10 minutes ago.",
 		Example: "  tuvalo archive verify --store file:///srv/archive --identity archive.age --through 2030-02-01 --network network.json",
 	}
 	readRange := addTimeRangeFlags(command)
-	command.Flags().String("through", "", "also fail unless the archive has the first round that is not due before this `TIME`")
 	skipsBids := command.Flags().Bool("files-only", false, "check only that the files are all those that \"archive run\" wrote, which needs no --identity")
 	return attachArchive(command, func(opened *archive.Archive, chain *network.Chain, _ []string) error {
-		rounds, rangeErr := readRange(chain.Genesis)
-		through, throughErr := readRoundFlag(command, chain.Genesis, "through")
-		if err := errors.Join(rangeErr, throughErr); err != nil {
+		rounds, err := readRange(chain.Genesis)
+		if err != nil {
 			return err
 		}
-		if first, next := opened.GetRounds(); through != 0 && (through >= next || through < first) {
-			return fmt.Errorf("the archive lacks round %d: it has %s", through, describeArchivedRounds(chain.Genesis, first, next))
-		}
 		report, err := opened.Verify(command.Context(), archive.VerifyOptions{Rounds: rounds, SkipsBids: *skipsBids})
-		if err != nil {
+		if _, err := splitGaps(err); err != nil {
 			return err
 		} else if first, next := opened.GetRounds(); report.FileCount == 0 {
 			return fmt.Errorf("found no file to verify: the archive has %s", describeArchivedRounds(chain.Genesis, first, next))
 		}
 		audit := "the bids were not audited"
 		if report.UnanchoredRoundCount != nil {
-			audit = fmt.Sprintf("%d rounds are not anchored", *report.UnanchoredRoundCount)
+			audit = fmt.Sprintf("%d rounds are not anchored, and %d undecided", *report.UnanchoredRoundCount, *report.UndecidedRoundCount)
 		}
-		return printResult(command, report, "valid: %d files with %d bids and %d auctions in %s\n%d rounds may be incomplete, and %s\nthe last file's hash is %s",
-			report.FileCount, report.BidCount, report.AuctionCount, describeArchivedRounds(chain.Genesis, report.FirstRound, report.LastRound+1),
+		verdict := "valid"
+		if len(report.Gaps) > 0 {
+			verdict = fmt.Sprintf("valid, but with %d gaps", len(report.Gaps))
+		}
+		err = printResult(command, report, "%s: %d files with %d bids and %d auctions in %s\n%d rounds may be incomplete, and %s\nthe last file's hash is %s",
+			verdict, report.FileCount, report.BidCount, report.AuctionCount, describeArchivedRounds(chain.Genesis, report.FirstRound, report.LastRound+1),
 			report.IncompleteRoundCount, audit, report.LastFileHash)
+		return errors.Join(err, reportGaps(command, chain.Genesis, report.Gaps))
 	})
 }
 
@@ -174,7 +207,7 @@ func describeArchivedRounds(genesis *network.Genesis, first, next network.Round)
 
 func newArchiveExportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "export N|TIME", Short: "Write an archived round or auction as \"round export\" or \"auction export\" does", Args: cobra.MaximumNArgs(1)}
-	auctionName := command.Flags().String("auction", "", "write the auction `NAME` instead of a round or, if that was cancelled, its history")
+	auctionName := command.Flags().String("auction", "", "write the auction `NAME` instead of a round or, if that was cancelled or lost, its history")
 	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")
 	return attachArchive(command, func(opened *archive.Archive, chain *network.Chain, arguments []string) error {
 		write := func(output io.Writer) error { return opened.ExportAuction(command.Context(), output, *auctionName) }
@@ -187,9 +220,13 @@ func newArchiveExportCommand() *cobra.Command {
 			}
 			write = func(output io.Writer) error { return opened.ExportRound(command.Context(), output, round) }
 		}
-		if *outputPath == "" {
-			return write(command.OutOrStdout())
+		writeAccepted := func(output io.Writer) error {
+			gaps, err := splitGaps(write(output))
+			return errors.Join(err, reportGaps(command, chain.Genesis, gaps))
 		}
-		return evidence.SaveFile(command.Context(), chain, *outputPath, evidence.ExportPermissions, write)
+		if *outputPath == "" {
+			return writeAccepted(command.OutOrStdout())
+		}
+		return evidence.SaveFile(command.Context(), chain, *outputPath, evidence.ExportPermissions, writeAccepted)
 	})
 }

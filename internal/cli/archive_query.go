@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/client/archive"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -25,7 +26,8 @@ func newArchiveQueryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "query", Short: "Print one trader's archived bids", Args: cobra.NoArgs,
 		Long: "Prints the bids as \"round open\" does, each with its round, and reads only the parts of the archive that hold them.\n" +
-			"It verifies the traders' signatures and that of \"archive run\". The answer is complete only if the exit status is 0.",
+			"It verifies the traders' signatures and that of \"archive run\". The answer is complete only if the exit status is 0.\n" +
+			"Rounds and auctions of the range that are marked as incomplete, lost or not archived are named, and the status is then 1.",
 		Example: "  tuvalo archive query --store file:///srv/archive --trader 8f3c... --from 2030-03-01 --to 2030-04-01 --csv --network network.json",
 	}
 	readRange := addTimeRangeFlags(command)
@@ -54,22 +56,25 @@ func newArchiveQueryCommand() *cobra.Command {
 			_, _ = output.WriteString("\ufeffround,trigger_time,received_at,bid_id,trader,status,payload,bid_hash,auction,may_be_incomplete\n") // Flush returns the first error.
 			printBid = func(archived archive.Bid) error { return table.Write(formatCells(chain.Genesis, archived)) }
 		}
-		var bidCount, markedCount int
-		err = opened.QueryBids(command.Context(), trader, rounds, func(archived archive.Bid) error {
-			if bidCount++; archived.MayBeIncomplete {
-				markedCount++
-			}
+		var bidCount int
+		gaps, err := splitGaps(opened.QueryBids(command.Context(), trader, rounds, func(archived archive.Bid) error {
+			bidCount++
 			return printBid(archived)
-		})
+		}))
+		for _, gap := range gaps {
+			if *asCSV {
+				err = errors.Join(err, table.Write(formatGapCells(chain.Genesis, gap)))
+			} else if asJSON {
+				err = errors.Join(err, json.NewEncoder(output).Encode(map[string]archive.Gap{"gap": gap}))
+			}
+		}
 		table.Flush()
 		if err := errors.Join(err, table.Error(), output.Flush()); err != nil {
 			return err
 		}
 		first, next := opened.GetRounds()
-		if printNote(command, "found %d bids; the archive has %s", bidCount, describeArchivedRounds(chain.Genesis, first, next)); markedCount > 0 {
-			printNote(command, "warning: %d of them are in rounds that may lack acknowledged bids, after a recovery of the gateways", markedCount)
-		}
-		return nil
+		printNote(command, "found %d bids; the archive has %s", bidCount, describeArchivedRounds(chain.Genesis, first, next))
+		return reportGaps(command, chain.Genesis, gaps)
 	})
 }
 
@@ -103,6 +108,14 @@ func formatCells(genesis *network.Genesis, archived archive.Bid) []string {
 		"0x" + archived.ID.String(), "0x" + archived.Trader.String(), describeBid(archived.OpenedBid).Status,
 		formatPayloadCell(archived.Payload), "0x" + archived.Hash.String(), auction, strconv.FormatBool(archived.MayBeIncomplete),
 	}
+}
+
+// formatGapCells returns a row without a bid, whose status is "gap" and whose payload describes it.
+func formatGapCells(genesis *network.Genesis, gap archive.Gap) []string {
+	cells := formatCells(genesis, archive.Bid{OpenedBid: client.OpenedBid{Payload: []byte(gap.String())}, Round: gap.FirstRound, Auction: gap.Auction, MayBeIncomplete: true})
+	const bidIDColumn, traderColumn, statusColumn, hashColumn = 3, 4, 5, 7
+	cells[bidIDColumn], cells[traderColumn], cells[statusColumn], cells[hashColumn] = "", "", "gap", ""
+	return cells
 }
 
 // formatPayloadCell returns a string literal, whose quotation marks are part of the cell, hexadecimal or base64. So no payload

@@ -82,7 +82,7 @@ func (r *archiveRun) parseFlags(s *session) (err error) {
 // openExisting returns nil if the store has always been empty.
 func (r *archiveRun) openExisting(store archive.Store) (*archive.Archive, error) {
 	for {
-		existing, err := r.openArchive(r.ctx, store, r.client.GetChain(), nil)
+		existing, err := r.openArchive(r.ctx, store, r.client.GetChain(), archive.Options{})
 		if !errors.Is(err, archive.ErrEmpty) {
 			r.hasArchive = true
 			return existing, err
@@ -137,6 +137,12 @@ func (r *archiveRun) continueArchive(ctx context.Context, service *serviceExchan
 		_ = printResult(r.command, file, "%s  rounds %d to %d  %d auctions  %d bids", file.GetName(), file.FirstRound, file.LastRound, file.AuctionCount, file.BidCount)
 		if len(file.IncompleteRounds) > 0 {
 			printNote(r.command, "warning: %d of these rounds may lack acknowledged bids, after a recovery of the gateways", len(file.IncompleteRounds))
+		}
+		if file.IncompleteAuctionCount > 0 {
+			printNote(r.command, "warning: %d of these auctions may lack acknowledged bids, after a recovery of the gateways", file.IncompleteAuctionCount)
+		}
+		if file.LostAuctionCount > 0 {
+			printNote(r.command, `warning: the bids of %d of these auctions had expired, so they are archived as lost; "archive verify" names them`, file.LostAuctionCount)
 		}
 	}
 	writer, err := r.openWriter(lease.GetNextRound(), start)
