@@ -33,6 +33,9 @@ type Auction struct {
 	*proof.Auction
 	// IncompleteClosingRounds is as in a ListedAuction.
 	IncompleteClosingRounds []network.Round `json:"-"`
+	// IsUndecided is the gateway's word that an earlier command may still change the auction, even after its
+	// last round. It is decided once a threshold of the keypers and a registry leader are up. Only GetAuction sets it.
+	IsUndecided bool `json:"-"`
 
 	client *Client
 }
@@ -114,7 +117,7 @@ func (c *Client) fetchAuction(ctx context.Context, plan callPlan, request *tuval
 }
 
 func (c *Client) verifyAuction(ctx context.Context, gateway *endpoint, name string, answer *tuvalov1.GetAuctionResponse, known *Auction) (*Auction, error) {
-	found := &Auction{IncompleteClosingRounds: readIncompleteRounds(answer.GetAuction()), client: c}
+	found := &Auction{IncompleteClosingRounds: readIncompleteRounds(answer.GetAuction()), IsUndecided: answer.GetUndecided(), client: c}
 	err := c.verifyAnswer(ctx, gateway, func(chain *network.Chain) (err error) {
 		if found.Auction, err = proof.VerifyAuction(chain, name, answer.GetExcerpts()); err != nil {
 			return err
@@ -135,7 +138,7 @@ func (c *Client) FindAuction(ctx context.Context, number uint64) (*Auction, erro
 	} else if len(page) == 0 || page[0].Number != number {
 		return nil, fmt.Errorf("%w: market %q has none with the number %d", ErrUnknownAuction, c.GetChain().GetMarketName(), number)
 	}
-	found, err := c.GetAuction(ctx, page[0].Name)
+	found, err := c.fetchAuction(ctx, callPlan{}, &tuvalov1.GetAuctionRequest{Name: page[0].Name, SkipUndecidedCheck: true}, nil)
 	if err == nil && found.Number != number {
 		return nil, markInvalid(fmt.Errorf("auction %q is listed with the number %d, but has %d", found.Name, number, found.Number))
 	}
@@ -234,7 +237,7 @@ func (a *Auction) WaitProof(ctx context.Context) (*Auction, error) {
 	if err != nil {
 		return nil, fmt.Errorf("get the proof of auction %q: %w", a.Name, err)
 	}
-	return &Auction{opened, locked.IncompleteClosingRounds, c}, nil
+	return &Auction{Auction: opened, IncompleteClosingRounds: locked.IncompleteClosingRounds, client: c}, nil
 }
 
 // FindClosingRound returns the closing round for a new bid. It asks a gateway only if the newest known version is about to close or takes no bids.
@@ -247,7 +250,7 @@ func (a *Auction) FindClosingRound(ctx context.Context) (_ network.Round, err er
 		isStale = current.Status == proof.AuctionHalted || c.triggers.estimateTimeUntilDue(c.genesis, current.GetClosingRound()) < closingLead
 	}
 	if isStale {
-		if current, err = c.fetchAuction(ctx, callPlan{}, &tuvalov1.GetAuctionRequest{Name: a.Name}, a); err != nil {
+		if current, err = c.fetchAuction(ctx, callPlan{}, &tuvalov1.GetAuctionRequest{Name: a.Name, SkipUndecidedCheck: true}, a); err != nil {
 			return 0, err
 		}
 	}

@@ -7,17 +7,22 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// maxCommandLifetime bounds how long after its call a command can still be recorded.
-const maxCommandLifetime = time.Minute
+const (
+	// maxCommandLifetime bounds how long after its call a command can still be recorded.
+	maxCommandLifetime  = time.Minute
+	undecidedRetryDelay = time.Second
+)
 
 // The causes for which a command about an auction is refused, besides ErrUnknownAuction and ErrTooLate. It has then changed nothing.
 var (
@@ -48,6 +53,14 @@ type commandRefusal struct {
 func (r commandRefusal) Error() string { return r.message }
 func (r commandRefusal) Unwrap() error { return r.cause }
 
+// isFinal reports whether the registry also refuses every copy of the command that arrives later.
+func (r commandRefusal) isFinal(terms auction.Terms) bool {
+	if errors.Is(r.cause, ErrAgainstTerms) {
+		return terms.AfterClose&^terms.BeforeClose == 0 // Otherwise the close adds a permission.
+	}
+	return slices.Contains([]error{ErrMalformedCommand, ErrAuctionConflict, ErrTooLate}, r.cause)
+}
+
 // AuctionOptions are the schedule and the terms of a new auction.
 type AuctionOptions struct {
 	// ClosingRound is required. The auction takes bids until that round's cutoff.
@@ -75,8 +88,9 @@ func (o AuctionOptions) getTerms() auction.Terms {
 
 // CreateAuction returns the auction once its creation is final. A market uses a name only once. A network's first auction waits for a DKG.
 //
-// This method and those that change an auction need ScopeManageAuctions. After ErrUnknownOutcome, the command can take effect until the
-// deadline of ctx, or for a minute. Repeating the latest command of an auction, or its creation, returns the auction and changes nothing.
+// This method and those that change an auction need ScopeManageAuctions. After ErrUnknownOutcome, the command can be recorded until the round after the
+// deadline of ctx, or for a minute. From then on GetAuction shows its outcome, or sets IsUndecided.
+// Repeating the latest command of an auction, or its creation, returns the auction and changes nothing.
 func (e *Exchange) CreateAuction(ctx context.Context, name string, options AuctionOptions) (*Auction, error) {
 	terms := options.getTerms()
 	command := auction.Command{
@@ -159,10 +173,16 @@ func (e *Exchange) changeAuction(ctx context.Context, name string, action auctio
 		command.ClosingRound = cmp.Or(closingRound, current.GetClosingRound())
 		command.OpeningRound = cmp.Or(openingRound, current.computeOpeningRound(command.ClosingRound))
 	}
-	if isChangeOf(current.Changes[len(current.Changes)-1], command) {
+	if !isChangeOf(current.Changes[len(current.Changes)-1], command) {
+		return e.submitCommand(ctx, command)
+	} else if !current.IsUndecided {
 		return current, nil
 	}
-	return e.submitCommand(ctx, command)
+	// The undecided command may undo this one, such as a resumption after a halt.
+	if !wakeup.Sleep(ctx, undecidedRetryDelay) {
+		return nil, fmt.Errorf("%s auction %q: %w", action, name, markUnknownOutcome(errors.New("that is its last change, but a later one is undecided")))
+	}
+	return e.changeAuction(ctx, name, action, closingRound, openingRound)
 }
 
 func isChangeOf(change proof.AuctionChange, command auction.Command) bool {
@@ -223,7 +243,7 @@ func (e *Exchange) submitCommand(ctx context.Context, command auction.Command) (
 	}
 	// A record takes several rounds of fsyncs.
 	plan, message := callPlan{listNodes: c.nodes.listGateways, extraDelay: time.Second}, &tuvalov1.SubmitAuctionCommandRequest{Command: signed.Encode()}
-	result, err := callAuthorized(ctx, e, callForChange, plan, func(ctx context.Context, gateway *endpoint) (result answer, err error) {
+	sendCommand := func(ctx context.Context, gateway *endpoint) (result answer, err error) {
 		request, err := newAuthorizedRequest(e, gateway, message)
 		if err != nil {
 			return result, err
@@ -241,15 +261,25 @@ func (e *Exchange) submitCommand(ctx context.Context, command auction.Command) (
 			return result, markInvalid(errors.New("the auction's records lack the command"))
 		}
 		return result, nil
-	})
+	}
+	var hasUnrefusedCopy atomic.Bool
+	result, err := callAuthorized(ctx, e, callForChange, plan, traceDelivery(sendCommand, func(result answer) {
+		if result.refusal == nil {
+			hasUnrefusedCopy.Store(true)
+		}
+	}))
+	refusal := commandRefusal{commandRefusals[result.refusal.GetReason()], strings.ToValidUTF8(result.refusal.GetMessage(), "")}
+	if result.refusal != nil && hasUnrefusedCopy.Load() && !refusal.isFinal(command.Terms) {
+		err = markUnknownOutcome(fmt.Errorf("one request is unanswered, and another was refused for a cause that can pass: %s", refusal.message))
+	}
 	switch {
 	case errors.Is(err, ErrUnknownOutcome):
-		return nil, fmt.Errorf("%s auction %q: it can take effect through round %d, and then the auction's state shows whether it has: %w",
+		return nil, fmt.Errorf("%s auction %q: it can be recorded through round %d, and then the auction's state shows whether it was, or that this is undecided: %w",
 			command.Action, command.Name, command.LastRound, err)
 	case err != nil:
 		return nil, fmt.Errorf("%s auction %q: %w", command.Action, command.Name, err)
 	case result.refusal != nil:
-		return nil, commandRefusal{commandRefusals[result.refusal.GetReason()], strings.ToValidUTF8(result.refusal.GetMessage(), "")}
+		return nil, refusal
 	}
 	return result.changed, nil
 }

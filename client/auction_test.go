@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,9 @@ type mockAuctions struct {
 	wrongAnswers [][][]byte
 	// lookupCount counts the calls of LookupBid, of which the first is answered about the rounds.
 	lookupCount int
+	// answerCommand, if set, replaces SubmitAuctionCommand.
+	answerCommand func(context.Context) *tuvalov1.AuctionRefusal
+	isUndecided   bool
 }
 
 // startMockAuctions has the auctions "bridge" and "tunnel". Both close at round 1,000 and open at round 1,100, which have passed.
@@ -82,11 +86,15 @@ func (m *mockAuctions) GetAuction(_ context.Context, request *connect.Request[tu
 ) (*connect.Response[tuvalov1.GetAuctionResponse], error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return connect.NewResponse(&tuvalov1.GetAuctionResponse{Excerpts: m.takeAnswer(request.Msg.GetName())}), nil
+	return connect.NewResponse(&tuvalov1.GetAuctionResponse{Excerpts: m.takeAnswer(request.Msg.GetName()), Undecided: m.isUndecided}), nil
 }
 
-func (m *mockAuctions) SubmitAuctionCommand(_ context.Context, request *connect.Request[tuvalov1.SubmitAuctionCommandRequest],
+func (m *mockAuctions) SubmitAuctionCommand(ctx context.Context, request *connect.Request[tuvalov1.SubmitAuctionCommandRequest],
 ) (*connect.Response[tuvalov1.SubmitAuctionCommandResponse], error) {
+	var answerCommand func(context.Context) *tuvalov1.AuctionRefusal
+	if m.updateLog(func() { answerCommand = m.answerCommand }); answerCommand != nil {
+		return connect.NewResponse(&tuvalov1.SubmitAuctionCommandResponse{Refusal: answerCommand(ctx)}), nil
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	command, err := auction.ParseCommand(request.Msg.GetCommand())
@@ -201,4 +209,44 @@ func TestHaltOutlastsTheLock(t *testing.T) {
 	require.Equal(t, proof.AuctionLocked, tender.Status)
 	_, err = tender.Seal(t.Context(), m.trader, []byte("price"))
 	require.ErrorIs(t, err, client.ErrAuctionHalted)
+}
+
+func TestRefusalThatCanPassIsNoAnswerWhileAnotherGatewayHasTheCommand(t *testing.T) {
+	for reason, expected := range map[tuvalov1.AuctionRefusalReason]error{
+		tuvalov1.AuctionRefusalReason_AUCTION_REFUSAL_REASON_LIMIT:    client.ErrUnknownOutcome,
+		tuvalov1.AuctionRefusalReason_AUCTION_REFUSAL_REASON_TOO_LATE: client.ErrTooLate,
+	} {
+		m := startMockAuctions(t)
+		var callCount atomic.Int32
+		m.updateLog(func() {
+			m.answerCommand = func(ctx context.Context) *tuvalov1.AuctionRefusal {
+				if callCount.Add(1) == 1 {
+					<-ctx.Done() // The first gateway is paused.
+				}
+				return &tuvalov1.AuctionRefusal{Reason: reason}
+			}
+		})
+		_, err := m.exchange.PostponeAuction(t.Context(), "bridge", 1500, 0)
+		require.ErrorIs(t, err, expected)
+		require.NotErrorIs(t, err, client.ErrAuctionLimit)
+	}
+}
+
+func TestRepeatedHaltIsNotAcknowledgedWhileALaterCommandIsUndecided(t *testing.T) {
+	m := startMockAuctions(t)
+	m.updateLog(func() {
+		m.log.CommitCommands(3, m.log.NewChange("bridge", auction.ActionHalt, 0, 0))
+		m.isUndecided = true
+	})
+	tender, err := m.client.GetAuction(t.Context(), "bridge")
+	require.NoError(t, err)
+	require.True(t, tender.IsUndecided)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	_, err = m.exchange.HaltAuction(ctx, "bridge")
+	require.Error(t, err)
+
+	m.updateLog(func() { m.isUndecided = false })
+	_, err = m.exchange.HaltAuction(t.Context(), "bridge")
+	require.NoError(t, err)
 }

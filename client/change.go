@@ -23,17 +23,22 @@ func markUnknownOutcome(err error) error {
 // wraps ErrUnknownOutcome unless every node that the request can have reached has refused it.
 func callForChange[T any](ctx context.Context, c *Client, plan callPlan, attempt func(context.Context, *endpoint) (T, error)) (T, error) {
 	var mayHaveActed atomic.Bool
-	result, err := callNodes(ctx, c, plan, func(ctx context.Context, node *endpoint) (T, error) {
-		var isConnected atomic.Bool
-		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }}
-		result, err := attempt(httptrace.WithClientTrace(ctx, trace), node)
-		if isConnected.Load() && !isRefusal(err) && !hasStoredNothing(err) {
-			mayHaveActed.Store(true)
-		}
-		return result, err
-	})
+	result, err := callNodes(ctx, c, plan, traceDelivery(attempt, func(T) { mayHaveActed.Store(true) }))
 	if err != nil && mayHaveActed.Load() {
 		err = markUnknownOutcome(err)
 	}
 	return result, err
+}
+
+// traceDelivery passes reportDelivery the result of each attempt that can have reached its node, unless its error is a refusal.
+func traceDelivery[T any](attempt func(context.Context, *endpoint) (T, error), reportDelivery func(T)) func(context.Context, *endpoint) (T, error) {
+	return func(ctx context.Context, node *endpoint) (T, error) {
+		var isConnected atomic.Bool
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }}
+		result, err := attempt(httptrace.WithClientTrace(ctx, trace), node)
+		if isConnected.Load() && !isRefusal(err) && !hasStoredNothing(err) {
+			reportDelivery(result)
+		}
+		return result, err
+	}
 }

@@ -22,6 +22,8 @@ const (
 	creationTimeout = time.Minute
 	// auctionProofTimeout is how long "auction get" waits for the proof of an auction that is due.
 	auctionProofTimeout = 3 * time.Second
+	// undecidedAttemptCount lets "auction get" outlast an election. A gateway waits a second before it reports an undecided command.
+	undecidedAttemptCount = 4
 
 	auctionTimeHelp = "A TIME is RFC 3339, +N for N rounds from now, or a round's number."
 )
@@ -181,10 +183,15 @@ func newAuctionListCommand() *cobra.Command {
 func newAuctionGetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "get NAME", Short: "Verify and print an auction's terms, changes and opening time", Args: cobra.ExactArgs(1),
-		Long: "Keep the output of --json: \"tuvalo verify\" checks it offline. It is also the evidence of a cancellation.",
+		Long: "Keep the output of --json: \"tuvalo verify\" checks it offline. It is also the evidence of a cancellation.\n" +
+			"Exit status 3 means that an earlier command is undecided, and may still change the printed state.",
 	}
 	return attachSession(command, sessionFlags{timeout: defaultTimeout}, func(s *session, arguments []string) error {
 		found, err := s.client.GetAuction(s.ctx, arguments[0])
+		for attempt := 1; err == nil && found.IsUndecided && attempt < undecidedAttemptCount; attempt++ {
+			next, _ := s.client.GetAuction(s.ctx, arguments[0]) // After a timeout, the earlier answer is printed.
+			found = cmp.Or(next, found)
+		}
 		if err != nil {
 			return err
 		}
@@ -197,7 +204,11 @@ func newAuctionGetCommand() *cobra.Command {
 				printNote(command, "the opening is due, but has no proof yet: %v", err)
 			}
 		}
-		return s.printAuction(found.Auction)
+		if err := s.printAuction(found.Auction); err != nil || !found.IsUndecided {
+			return err
+		}
+		return fmt.Errorf("%w: an earlier command may still change auction %s; repeat this once a threshold of the keypers and a registry leader are up",
+			client.ErrUnknownOutcome, found.Name)
 	})
 }
 

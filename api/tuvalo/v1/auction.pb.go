@@ -572,9 +572,11 @@ type GetAuctionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Waits until the auction has a later version than this, or is locked or cancelled.
-	KnownVersion  uint64 `protobuf:"varint,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownVersion uint64 `protobuf:"varint,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// Leaves `undecided` unset, as a `known_version` does. That check can take a second while nodes fail.
+	SkipUndecidedCheck bool `protobuf:"varint,3,opt,name=skip_undecided_check,json=skipUndecidedCheck,proto3" json:"skip_undecided_check,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetAuctionRequest) Reset() {
@@ -621,13 +623,25 @@ func (x *GetAuctionRequest) GetKnownVersion() uint64 {
 	return 0
 }
 
+func (x *GetAuctionRequest) GetSkipUndecidedCheck() bool {
+	if x != nil {
+		return x.SkipUndecidedCheck
+	}
+	return false
+}
+
 type GetAuctionResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Auction *AuctionSummary        `protobuf:"bytes,1,opt,name=auction,proto3" json:"auction,omitempty"`
 	// The final records that hold its versions and its lock, in order, without the operations of other auctions.
-	Excerpts      [][]byte `protobuf:"bytes,2,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Excerpts [][]byte `protobuf:"bytes,2,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
+	// An earlier command may still change the auction, even after its last round: the registry has begun
+	// to record it, or cannot rule that out. It is decided once a threshold of the keypers and a leader are up.
+	Undecided bool `protobuf:"varint,3,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// The market's cutoff margin.
+	CutoffMarginMs uint32 `protobuf:"varint,4,opt,name=cutoff_margin_ms,json=cutoffMarginMs,proto3" json:"cutoff_margin_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetAuctionResponse) Reset() {
@@ -672,6 +686,20 @@ func (x *GetAuctionResponse) GetExcerpts() [][]byte {
 		return x.Excerpts
 	}
 	return nil
+}
+
+func (x *GetAuctionResponse) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
+	}
+	return false
+}
+
+func (x *GetAuctionResponse) GetCutoffMarginMs() uint32 {
+	if x != nil {
+		return x.CutoffMarginMs
+	}
+	return 0
 }
 
 type ListAuctionsRequest struct {
@@ -891,13 +919,16 @@ const file_tuvalo_v1_auction_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\v2\x19.tuvalo.v1.AuctionRefusalR\arefusal\"c\n" +
 	"\x0eAuctionRefusal\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.tuvalo.v1.AuctionRefusalReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"L\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"~\n" +
 	"\x11GetAuctionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"e\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\x120\n" +
+	"\x14skip_undecided_check\x18\x03 \x01(\bR\x12skipUndecidedCheck\"\xad\x01\n" +
 	"\x12GetAuctionResponse\x123\n" +
 	"\aauction\x18\x01 \x01(\v2\x19.tuvalo.v1.AuctionSummaryR\aauction\x12\x1a\n" +
-	"\bexcerpts\x18\x02 \x03(\fR\bexcerpts\"[\n" +
+	"\bexcerpts\x18\x02 \x03(\fR\bexcerpts\x12\x1c\n" +
+	"\tundecided\x18\x03 \x01(\bR\tundecided\x12(\n" +
+	"\x10cutoff_margin_ms\x18\x04 \x01(\rR\x0ecutoffMarginMs\"[\n" +
 	"\x13ListAuctionsRequest\x12!\n" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\x12!\n" +
 	"\fonly_pending\x18\x02 \x01(\bR\vonlyPending\"M\n" +

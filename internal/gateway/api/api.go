@@ -114,7 +114,8 @@ func Register(runtime *node.Runtime, config Config) {
 	_, bulkOpenings := tuvalov1connect.NewOpeningServiceHandler(openings, node.BulkHandlerOptions, guard)
 	public.Handle(requireToken(tuvalov1connect.OpeningServiceGetPairingValuesProcedure, bulkOpenings))
 	auctionPrefix, auctionHandler := tuvalov1connect.NewAuctionServiceHandler(
-		&auctionService{log: config.AuctionLog, rounds: rounds, barrier: barrier, getActiveFormat: config.Group.GetActiveFormat}, node.HandlerOptions, strict, guard)
+		&auctionService{log: config.AuctionLog, rounds: rounds, barrier: barrier, getActiveFormat: config.Group.GetActiveFormat, bidLog: log},
+		node.HandlerOptions, strict, guard)
 	public.Handle(requireToken(auctionPrefix, auctionHandler))
 	public.Handle(tuvalov1connect.AuctionServiceGetAuctionProcedure, auctionHandler)
 	public.Handle(tuvalov1connect.AuctionServiceListAuctionsProcedure, auctionHandler)

@@ -49,6 +49,7 @@ type auctionService struct {
 	barrier *consistency.Barrier
 	// getActiveFormat returns the data format of this market's bid log.
 	getActiveFormat func() uint32
+	bidLog          *bidlog.Log
 }
 
 // checkFormat precedes a creation, because the registry cannot see the version of a gateway that is down.
@@ -94,8 +95,12 @@ func (s *auctionService) submitCommand(ctx context.Context, encoded []byte) ([]*
 
 func (s *auctionService) GetAuction(ctx context.Context, request *connect.Request[tuvalov1.GetAuctionRequest],
 ) (*connect.Response[tuvalov1.GetAuctionResponse], error) {
+	isUndecided := s.isUndecided(ctx, request.Msg)
 	current, err := s.rounds.fetchAuction(ctx, request.Msg.GetName())
-	if err != nil {
+	if isUndecided && connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf(
+			"the market has no auction %.80q yet, but a creation may be undecided until a threshold of the keypers and a registry leader are up", request.Msg.GetName()))
+	} else if err != nil {
 		return nil, err
 	}
 	current, err = s.rounds.auctions.WaitUntil(ctx, current.Number, func(next *auction.Auction) bool {
@@ -104,13 +109,37 @@ func (s *auctionService) GetAuction(ctx context.Context, request *connect.Reques
 	if err != nil {
 		return nil, convertError(err)
 	}
+	if err := s.waitHeld(ctx, slices.Max(current.RecordIndexes)); err != nil {
+		return nil, err
+	}
 	excerpts, err := s.log.ReadHistory(current.MarketID, current.Name)
 	if err != nil {
 		return nil, convertError(err)
 	}
 	// The history may have grown since the summary's state, and one record can hold several of its operations.
 	encoded := convert.Map(excerpts[:len(slices.Compact(slices.Clone(current.RecordIndexes)))], (*auction.Certificate).Encode)
-	return connect.NewResponse(&tuvalov1.GetAuctionResponse{Auction: s.encodeSummary(current), Excerpts: encoded}), nil
+	return connect.NewResponse(&tuvalov1.GetAuctionResponse{
+		Auction: s.encodeSummary(current), Excerpts: encoded, Undecided: isUndecided && current.IsPending(),
+		CutoffMarginMs: uint32(s.bidLog.GetProgress().Cutoff.Margin.Milliseconds()),
+	}), nil
+}
+
+// isUndecided must precede the reading of the auction's state.
+func (s *auctionService) isUndecided(ctx context.Context, request *tuvalov1.GetAuctionRequest) bool {
+	if known := s.rounds.auctions.FindByName(request.GetName()); known != nil && !known.IsPending() {
+		return false
+	}
+	return !request.GetSkipUndecidedCheck() && request.GetKnownVersion() == 0 && !s.log.WaitDecided(ctx, s.rounds.follower.GetChain().MarketID, request.GetName())
+}
+
+// waitHeld returns once no gateway can answer a later call from a log without the record with index.
+func (s *auctionService) waitHeld(ctx context.Context, index uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
+	defer cancel()
+	if err := s.log.WaitHeld(ctx, index); err != nil {
+		return convertError(err)
+	}
+	return nil
 }
 
 func (s *auctionService) ListAuctions(ctx context.Context, request *connect.Request[tuvalov1.ListAuctionsRequest],
@@ -121,6 +150,10 @@ func (s *auctionService) ListAuctions(ctx context.Context, request *connect.Requ
 	page := s.rounds.auctions.ListAuctions(auction.Number(request.Msg.GetAfterNumber()), maxResponseAuctions, func(listed *auction.Auction) bool {
 		return listed.IsPending() || !request.Msg.GetOnlyPending()
 	})
+	// An omission from the pending auctions shows a change too, so this covers the whole log.
+	if err := s.waitHeld(ctx, s.log.GetIndex()); err != nil {
+		return nil, err
+	}
 	return connect.NewResponse(&tuvalov1.ListAuctionsResponse{Auctions: convert.Map(page, s.encodeSummary)}), nil
 }
 

@@ -10,6 +10,7 @@ package auctionlog
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -41,6 +43,11 @@ type Log struct {
 	fetcher      *fetcher
 	reads        readIndexBatcher
 	commandSlots *semaphore.Weighted
+
+	// heldIndex is the highest index that a registry majority is known to have.
+	heldIndex       atomic.Uint64
+	holderReads     readIndexBatcher
+	unfinishedReads queryBatcher[*peerpb.AuctionUnfinished]
 }
 
 // New opens the node's copy and registers its handlers and tasks. It may be called only during setup.

@@ -17,6 +17,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// holderRetryDelay is short, because the registry nodes are fetching the record already.
+const holderRetryDelay = 10 * time.Millisecond
+
 // WaitCurrent returns once View shows every record that was acknowledged before the call.
 // It takes one round trip to a registry majority, which shares a node with the holders of each such record.
 func (l *Log) WaitCurrent(ctx context.Context) error {
@@ -36,8 +39,37 @@ func (l *Log) WaitCurrent(ctx context.Context) error {
 	}
 }
 
-// fetchReadIndex returns the lowest index that covers the answers of some registry majority.
+// WaitHeld returns once a registry majority has the record with index, so that every later WaitCurrent includes it.
+// A node can have a final record earlier, and must not show it to a caller who may take that for an acknowledgement.
+func (l *Log) WaitHeld(ctx context.Context, index uint64) error {
+	for l.heldIndex.Load() < index {
+		_, err := l.holderReads.fetch(ctx, l.fetchHeldIndex)
+		if l.heldIndex.Load() < index && !wakeup.Sleep(ctx, holderRetryDelay) {
+			return fmt.Errorf("confirm that a registry majority has auction record %d: %w", index, errors.Join(ctx.Err(), err))
+		}
+	}
+	return nil
+}
+
+func (l *Log) fetchHeldIndex(ctx context.Context) (uint64, error) {
+	head := l.GetIndex()
+	return l.queryRegistries(ctx, func(uint64) bool { return l.heldIndex.Load() >= head })
+}
+
+func (l *Log) raiseHeldIndex(index uint64) {
+	for held := l.heldIndex.Load(); held < index && !l.heldIndex.CompareAndSwap(held, index); {
+		held = l.heldIndex.Load()
+	}
+}
+
 func (l *Log) fetchReadIndex(ctx context.Context) (uint64, error) {
+	// Further answers can only lower the result, which matters if one node claims a record that does not exist.
+	return l.queryRegistries(ctx, func(readIndex uint64) bool { return readIndex <= l.GetIndex() })
+}
+
+// queryRegistries returns the lowest index that covers the answers of some registry majority, and raises heldIndex.
+// Until isEnough accepts that index, it briefly waits for the other nodes.
+func (l *Log) queryRegistries(ctx context.Context, isEnough func(readIndex uint64) bool) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	roster, registries := l.listRegistries()
@@ -54,8 +86,10 @@ func (l *Log) fetchReadIndex(ctx context.Context) (uint64, error) {
 		}
 		l.fetcher.recordHead(result.Peer, result.Value.GetIndex())
 		indexes = append(indexes, result.Value.GetIndex())
-		// Further answers can only lower the result, which matters if one node claims a record that does not exist.
-		if slices.Sort(indexes); len(indexes) >= majority && indexes[majority-1] <= l.GetIndex() {
+		if slices.Sort(indexes); len(indexes) < majority {
+			continue
+		}
+		if l.raiseHeldIndex(indexes[len(indexes)-majority]); isEnough(indexes[majority-1]) {
 			break
 		} else if len(indexes) == majority {
 			defer time.AfterFunc(retryDelay, cancel).Stop()
@@ -67,29 +101,31 @@ func (l *Log) fetchReadIndex(ctx context.Context) (uint64, error) {
 	return indexes[majority-1], nil
 }
 
-// readIndexBatcher runs one query at a time. All callers that arrive during one share the next.
-type readIndexBatcher struct {
+type readIndexBatcher = queryBatcher[uint64]
+
+// queryBatcher runs one query at a time. All callers that arrive during one share the next.
+type queryBatcher[T any] struct {
 	mutex         sync.Mutex
-	running, next *readIndexQuery
+	running, next *sharedQuery[T]
 }
 
-type readIndexQuery struct {
+type sharedQuery[T any] struct {
 	done  chan struct{}
-	index uint64
+	value T
 	err   error
 }
 
-func (b *readIndexBatcher) fetch(ctx context.Context, run func(context.Context) (uint64, error)) (uint64, error) {
+func (b *queryBatcher[T]) fetch(ctx context.Context, run func(context.Context) (T, error)) (zero T, _ error) {
 	b.mutex.Lock()
 	if b.next == nil {
-		b.next = &readIndexQuery{done: make(chan struct{})}
+		b.next = &sharedQuery[T]{done: make(chan struct{})}
 	}
 	query := b.next
 	for query == b.next && b.running != nil {
 		earlier := b.running
 		b.mutex.Unlock()
 		if err := earlier.wait(ctx); err != nil {
-			return 0, err
+			return zero, err
 		}
 		b.mutex.Lock()
 	}
@@ -99,18 +135,18 @@ func (b *readIndexBatcher) fetch(ctx context.Context, run func(context.Context) 
 	}
 	b.mutex.Unlock()
 	if isOwner {
-		query.index, query.err = run(ctx)
+		query.value, query.err = run(ctx)
 		b.mutex.Lock()
 		b.running = nil
 		b.mutex.Unlock()
 		close(query.done)
 	} else if err := query.wait(ctx); err != nil {
-		return 0, err
+		return zero, err
 	}
-	return query.index, query.err
+	return query.value, query.err
 }
 
-func (q *readIndexQuery) wait(ctx context.Context) error {
+func (q *sharedQuery[T]) wait(ctx context.Context) error {
 	select {
 	case <-q.done:
 		return nil

@@ -65,7 +65,13 @@ func (l *Log) Submit(ctx context.Context, command auction.SignedCommand) ([]*auc
 	if l.FindCommand(&command.Command) == 0 {
 		return nil, fmt.Errorf("the registry has acknowledged a command that auction record %d does not hold", result.GetRecordIndex())
 	}
-	return l.ReadHistory(command.MarketID, command.Name)
+	l.raiseHeldIndex(result.GetRecordIndex())
+	excerpts, err := l.ReadHistory(command.MarketID, command.Name)
+	if err != nil {
+		return nil, err
+	}
+	// The history may continue beyond the command.
+	return excerpts, l.WaitHeld(ctx, excerpts[len(excerpts)-1].Index)
 }
 
 // FindCommand returns the index of the record that holds command, or 0. It ignores LastRound, which each repetition signs anew.

@@ -253,3 +253,32 @@ func TestReadSharesNoQueryThatStartedBeforeIt(t *testing.T) {
 		reads.Wait()
 	})
 }
+
+func TestRecordIsHeldOnlyOnceARegistryMajorityHasIt(t *testing.T) {
+	n := startNetwork(t)
+	reader := n.nodes[leaderIndex].log
+	setIndex := func(registry *testNode, index uint64) {
+		registry.mesh.HandleCall(transport.KindAuctionReadIndex, func(context.Context, network.Identity, []byte) ([]byte, error) {
+			return proto.Marshal(&peerpb.AuctionReadIndex{Index: index})
+		})
+	}
+	head := reader.GetIndex()
+	for offset, index := range []uint64{head, head - 1, head - 1} {
+		setIndex(n.nodes[leaderIndex+offset], index)
+	}
+	require.NoError(t, reader.WaitHeld(t.Context(), head-1))
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, reader.WaitHeld(ctx, head), context.DeadlineExceeded)
+	setIndex(n.nodes[leaderIndex+2], head)
+	require.NoError(t, reader.WaitHeld(t.Context(), head))
+}
+
+func TestOnlyACurrentLeaderOrAMajorityWithoutAProbeRulesOutARecord(t *testing.T) {
+	type answers = []*peerpb.AuctionUnfinished
+	leader, unprobed := &peerpb.AuctionUnfinished{IsLeader: true, Term: 2, HeadIndex: 7}, &peerpb.AuctionUnfinished{HasNoProbe: true, Term: 3, HeadIndex: 8}
+	require.Nil(t, combineUnfinished(answers{leader}, 2))
+	require.Nil(t, combineUnfinished(answers{leader, unprobed, {Term: 3}}, 2), "the leader is deposed")
+	require.Same(t, leader, combineUnfinished(answers{{Term: 2}, leader}, 2))
+	require.EqualValues(t, 8, combineUnfinished(answers{unprobed, {Term: 3}, {HasNoProbe: true, HeadIndex: 6}}, 2).GetHeadIndex())
+}

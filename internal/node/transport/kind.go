@@ -213,6 +213,8 @@ const (
 	KindAuctionKeyRequest
 	// KindAuctionReadIndex asks a registry node for an index that covers the acknowledgements it took part in.
 	KindAuctionReadIndex
+	// KindAuctionUnfinished asks a registry node which commands may still become final.
+	KindAuctionUnfinished
 )
 
 // kindSpecs lists every kind.
@@ -285,6 +287,7 @@ var kindSpecs = [256]kindSpec{
 	KindAuctionCommand:      {"auction command", Bulk, replicas, 2 << 10, 5},
 	KindAuctionKeyRequest:   {"auction key request", Bulk, replicas, 0, 5},
 	KindAuctionReadIndex:    {"auction read index", Live, replicas, 0, 5},
+	KindAuctionUnfinished:   {"auction unfinished", Live, replicas, 0, 6},
 
 	// Denials.
 	KindDenial:       {"denial", Live, registries, 128, 5},

@@ -13,6 +13,7 @@ import (
 type draft struct {
 	// record is nil if there is nothing to record.
 	record *auction.Record
+	round  network.Round
 	// verdicts maps each command that the draft has judged to its refusal, or to nil.
 	verdicts map[*request]error
 }
@@ -20,7 +21,10 @@ type draft struct {
 // buildDraft takes the commands that wait now, so the record's probe follows their arrival.
 func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 	requests := s.commands.listWaiting()
+	var shortage error
 	if len(requests) > 0 {
+		// A command that is proposed to too few keypers stays undecided until the others return.
+		_, shortage = s.Auctions.Survey(ctx, network.RoleKeyper)
 		// A deposed leader would refuse commands by an old log.
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
@@ -39,7 +43,8 @@ func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 	result := &draft{verdicts: map[*request]error{}}
 	s.Auctions.View(func(state *auction.State) {
 		var next *auction.Draft
-		if next, err = state.NewDraft(chain, version, max(round, state.GetRound())); err != nil {
+		result.round = max(round, state.GetRound())
+		if next, err = state.NewDraft(chain, version, result.round); err != nil {
 			return
 		}
 		for next.AddLock() == nil {
@@ -55,6 +60,9 @@ func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 		}
 		result.record = next.GetRecord()
 	})
+	if result.record != nil && shortage != nil {
+		return nil, shortage
+	}
 	return result, err
 }
 

@@ -20,12 +20,13 @@ const (
 // prober is both sides of a probe.
 type prober struct {
 	Config
+	unfinished *unfinishedTracker
 	// lead is how far ahead the leader's goroutine dates a record, so that no later round is due when the probe arrives.
 	lead time.Duration
 }
 
-func newProber(config Config) *prober {
-	p := &prober{Config: config}
+func newProber(config Config, unfinished *unfinishedTracker) *prober {
+	p := &prober{Config: config, unfinished: unfinished}
 	config.Mesh.HandleCall(transport.KindAuctionProbe, p.serveProbe)
 	return p
 }
@@ -78,6 +79,7 @@ func (p *prober) serveProbe(ctx context.Context, from network.Identity, payload 
 	if err := p.Auctions.FetchThrough(ctx, from, record.Index-1); err != nil {
 		return nil, err
 	}
+	p.unfinished.recordProbe(&record.Header)
 	now, round, ok := p.ReadClock()
 	if !ok {
 		return nil, errNoClock

@@ -16,6 +16,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -66,10 +67,12 @@ type Config struct {
 // sequencer is the leader's loop. Only that goroutine uses the fields that have no lock of their own.
 type sequencer struct {
 	Config
-	commands  *commandQueue
-	prober    *prober
-	proposals *proposals
-	sharings  sharingFilter
+	commands   *commandQueue
+	prober     *prober
+	proposals  *proposals
+	sharings   sharingFilter
+	unfinished *unfinishedTracker
+	triggers   <-chan struct{}
 	// term is the Raft term in which proposals holds a ballot, or 0.
 	term uint64
 	// failure is the error of the last attempt, or nil.
@@ -79,7 +82,8 @@ type sequencer struct {
 
 // Start registers the handlers and the leader's task. It may be called only during setup.
 func Start(config Config) {
-	s := &sequencer{Config: config, commands: newCommandQueue(config), prober: newProber(config), proposals: newProposals(config)}
+	s := &sequencer{Config: config, commands: newCommandQueue(config), proposals: newProposals(config), unfinished: newUnfinishedTracker(config)}
+	s.prober, s.triggers = newProber(config, s.unfinished), config.Follower.Subscribe()
 	s.duration = promauto.With(config.Metrics).NewHistogram(prometheus.HistogramOpts{
 		Name: "tuvalo_auction_record_seconds", Help: "Time from the draft of an auction record until it is final, at the leader.", Buckets: registrysync.LatencyBuckets,
 	})
@@ -129,6 +133,7 @@ func (s *sequencer) advanceLog(ctx context.Context) error {
 		return nil
 	}
 	if s.Auctions.GetIndex() == 0 && len(s.ListSharings()) == 0 && len(s.commands.listWaiting()) == 0 {
+		s.unfinished.setRecord(status.Term, nil) // Without a long-term key there is no command.
 		return nil
 	}
 	if s.term != status.Term {
@@ -141,14 +146,17 @@ func (s *sequencer) advanceLog(ctx context.Context) error {
 	record, err := s.proposals.findUnfinished()
 	var judged *draft
 	if record == nil && err == nil {
+		s.unfinished.setRecord(s.term, nil)
 		if judged, err = s.buildDraft(ctx); err != nil {
 			return err
 		}
+		s.unfinished.setRecord(s.term, judged.record)
 		if record, err = s.prober.probeRecord(ctx, judged.record); err != nil {
 			return err
 		}
 	}
 	if record != nil {
+		s.unfinished.setRecord(s.term, &record.Record)
 		err = s.finishRecord(ctx, record)
 	}
 	if err != nil {
@@ -159,10 +167,27 @@ func (s *sequencer) advanceLog(ctx context.Context) error {
 	if record != nil {
 		s.duration.Observe(time.Since(start).Seconds())
 	}
-	if judged != nil {
-		s.commands.answerAll(judged.verdicts)
+	if judged == nil || len(judged.verdicts) == 0 {
+		return nil
 	}
+	if err := s.waitForTrigger(ctx, judged.round); err != nil {
+		return err
+	}
+	s.commands.answerAll(judged.verdicts)
 	return nil
+}
+
+// waitForTrigger precedes a refusal. A draft's round may be ahead, and until it is due, a later draft could take the command at an earlier one.
+func (s *sequencer) waitForTrigger(ctx context.Context, round network.Round) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	for {
+		if latest, _ := s.Follower.GetTrigger(); max(1, latest.GetRound()) >= round {
+			return nil
+		} else if !wakeup.Wait(ctx, s.triggers, stepTimeout) {
+			return fmt.Errorf("wait for the trigger of round %d: %w", round, ctx.Err())
+		}
+	}
 }
 
 // finishRecord takes a probed record through steps 3 and 4.

@@ -201,17 +201,14 @@ func TestCancellationAfterTheDeadlineIsRefusedDespiteAnOutage(t *testing.T) {
 	f.WaitUntil("no overdue lock", func() bool { return countOverdueLocks() == 0 })
 }
 
-// Only the proposal at the keypers remembers the cancellation: the registry has signed it, and no keyper has saved its vote.
-func TestRestoredRegistryFinishesTheRecordThatItHasSigned(t *testing.T) {
-	f := startFixture(t)
-	create := f.requireRecorded(f.newCreate("tender", time.Hour))
-	restoreRegistry := copyDisks(f.registries...)
+// abandonBeforeVotes cancels submit once the registry has signed its record. No keyper can save a vote before unblock.
+func (f *fixture) abandonBeforeVotes(submit func(context.Context) error) (unblock func()) {
 	var blockedCount atomic.Int32
 	blocked := make(chan struct{})
-	unblock := sync.OnceFunc(func() { close(blocked) })
-	defer unblock()
+	unblock = sync.OnceFunc(func() { close(blocked) })
+	f.t.Cleanup(unblock)
 	for _, keyper := range f.keypers {
-		f.WaitUntil("a synced copy", func() bool { return countStoredRecords(t, keyper) == 2 })
+		f.WaitUntil("a synced copy", func() bool { return countStoredRecords(f.t, keyper) == f.logs[0].GetIndex() })
 		getDisk(keyper).SetHook(func(operation errorfs.Op) error {
 			if faultfs.IsSync(operation) && path.Base(path.Dir(operation.Path)) == auctionlog.Subdirectory {
 				blockedCount.Add(1)
@@ -222,13 +219,22 @@ func TestRestoredRegistryFinishesTheRecordThatItHasSigned(t *testing.T) {
 	}
 	submitContext, cancel := context.WithCancel(f.ctx)
 	var call sync.WaitGroup
-	call.Go(func() {
-		_, err := f.submit(submitContext, newChange(create, auction.ActionCancel))
-		assert.ErrorIs(t, err, context.Canceled)
-	})
+	call.Go(func() { assert.ErrorIs(f.t, submit(submitContext), context.Canceled) })
 	f.WaitUntil("the votes", func() bool { return int(blockedCount.Load()) >= len(f.keypers) })
 	cancel()
 	call.Wait()
+	return unblock
+}
+
+// Only the proposal at the keypers remembers the cancellation: the registry has signed it, and no keyper has saved its vote.
+func TestRestoredRegistryFinishesTheRecordThatItHasSigned(t *testing.T) {
+	f := startFixture(t)
+	create := f.requireRecorded(f.newCreate("tender", time.Hour))
+	restoreRegistry := copyDisks(f.registries...)
+	unblock := f.abandonBeforeVotes(func(ctx context.Context) error {
+		_, err := f.submit(ctx, newChange(create, auction.ActionCancel))
+		return err
+	})
 	devnettest.StopNodes(f.registries...)
 	restoreKeypers := copyDisks(f.keypers...)
 	unblock()
@@ -352,13 +358,7 @@ func TestRevocationDoesNotRefuseACommandThatIsStillRecorded(t *testing.T) {
 		return err
 	}
 	halt := newChange(f.requireRecorded(f.newCreate("tender", time.Hour)), auction.ActionHalt)
-	devnettest.StopNodes(f.keypers[:2]...)
-	firstContext, cancelFirst := context.WithCancel(f.ctx)
-	var first sync.WaitGroup
-	first.Go(func() { assert.ErrorIs(t, submitAsDesk(firstContext, halt), context.Canceled) })
-	f.waitForLeaderWarning()
-	cancelFirst()
-	first.Wait()
+	unblock := f.abandonBeforeVotes(func(ctx context.Context) error { return submitAsDesk(ctx, halt) })
 
 	id, mesh := network.GetIdentity(desk.Key), f.GetNodes(network.RoleGateway)[0].Server.Runtime.Mesh
 	revoke := transport.NewCall[peerpb.GenerationResponse](mesh, transport.KindRevocations,
@@ -370,7 +370,55 @@ func TestRevocationDoesNotRefuseACommandThatIsStillRecorded(t *testing.T) {
 	defer cancel()
 	require.ErrorIs(t, submitAsDesk(shortContext, halt), context.DeadlineExceeded)
 
-	f.keypers[0].Start()
+	unblock()
 	require.NoError(t, submitAsDesk(f.ctx, halt))
 	require.ErrorIs(t, submitAsDesk(f.ctx, newChange(halt, auction.ActionCancel)), auction.ErrUnauthorized)
+}
+
+func (f *fixture) isDecided(name string) bool {
+	return f.logs[1].WaitDecided(f.ctx, f.Genesis.ComputeID(), name)
+}
+
+func TestCommandIsNotProposedWithoutAThresholdOfKeypers(t *testing.T) {
+	f := startFixture(t)
+	create := f.requireRecorded(f.newCreate("tender", time.Hour))
+	devnettest.StopNodes(f.keypers[:2]...)
+	cancellation := newChange(create, auction.ActionCancel)
+	cancellation.LastRound = f.Genesis.GetDueRound(time.Now().Add(time.Second))
+	shortContext, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	_, err := f.submit(shortContext, cancellation)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	f.WaitUntil("the command's last round", func() bool { return f.Genesis.GetDueRound(time.Now()) > cancellation.LastRound })
+
+	f.keypers[0].Start()
+	f.requireRecorded(f.newCreate("later", time.Hour))
+	require.Equal(t, auction.StatusScheduled, f.getStatus(f.logs[0], "tender"))
+}
+
+func TestProposedCommandIsUndecidedUntilItIsFinal(t *testing.T) {
+	f := startFixture(t)
+	create := f.requireRecorded(f.newCreate("tender", time.Hour))
+	f.requireRecorded(f.newCreate("other", time.Hour))
+	f.WaitUntil("a decided auction", func() bool { return f.isDecided("tender") })
+	unblock := f.abandonBeforeVotes(func(ctx context.Context) error {
+		_, err := f.submit(ctx, newChange(create, auction.ActionCancel))
+		return err
+	})
+	require.False(t, f.isDecided("tender"))
+	f.WaitUntil("the other auction", func() bool { return f.isDecided("other") })
+
+	// The next leader cannot read the proposal, and no registry node remembers the probe.
+	devnettest.StopNodes(f.registries...)
+	restartKeypers := copyDisks(f.keypers...)
+	unblock()
+	devnettest.StopNodes(f.keypers...)
+	for _, registry := range f.registries {
+		registry.Start()
+	}
+	require.False(t, f.isDecided("tender"))
+
+	restartKeypers()
+	f.WaitUntil("the decision", func() bool { return f.isDecided("tender") })
+	require.Equal(t, auction.StatusCancelled, f.getStatus(f.logs[1], "tender"))
 }

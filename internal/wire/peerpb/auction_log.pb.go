@@ -121,6 +121,95 @@ func (x *AuctionReadIndex) GetRosterVersion() uint64 {
 	return 0
 }
 
+// What a registry node knows of the record after its head, which may become final at any later time.
+type AuctionUnfinished struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HeadIndex     uint64                 `protobuf:"varint,1,opt,name=head_index,json=headIndex,proto3" json:"head_index,omitempty"`
+	RosterVersion uint64                 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	// The node's Raft term.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The node has signed no probe of a record after its head, also not in an earlier process.
+	HasNoProbe bool `protobuf:"varint,4,opt,name=has_no_probe,json=hasNoProbe,proto3" json:"has_no_probe,omitempty"`
+	// The node leads in `term`, and `auctions` is complete.
+	IsLeader bool `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// The market ID and then the name, for each command of the record.
+	Auctions      [][]byte `protobuf:"bytes,6,rep,name=auctions,proto3" json:"auctions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuctionUnfinished) Reset() {
+	*x = AuctionUnfinished{}
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuctionUnfinished) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuctionUnfinished) ProtoMessage() {}
+
+func (x *AuctionUnfinished) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuctionUnfinished.ProtoReflect.Descriptor instead.
+func (*AuctionUnfinished) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AuctionUnfinished) GetHeadIndex() uint64 {
+	if x != nil {
+		return x.HeadIndex
+	}
+	return 0
+}
+
+func (x *AuctionUnfinished) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *AuctionUnfinished) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *AuctionUnfinished) GetHasNoProbe() bool {
+	if x != nil {
+		return x.HasNoProbe
+	}
+	return false
+}
+
+func (x *AuctionUnfinished) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *AuctionUnfinished) GetAuctions() [][]byte {
+	if x != nil {
+		return x.Auctions
+	}
+	return nil
+}
+
 // Consecutive final records.
 type AuctionRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -132,7 +221,7 @@ type AuctionRecords struct {
 
 func (x *AuctionRecords) Reset() {
 	*x = AuctionRecords{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +233,7 @@ func (x *AuctionRecords) String() string {
 func (*AuctionRecords) ProtoMessage() {}
 
 func (x *AuctionRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +246,7 @@ func (x *AuctionRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionRecords.ProtoReflect.Descriptor instead.
 func (*AuctionRecords) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AuctionRecords) GetFirstIndex() uint64 {
@@ -186,7 +275,7 @@ type AuctionSignerStatus struct {
 
 func (x *AuctionSignerStatus) Reset() {
 	*x = AuctionSignerStatus{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +287,7 @@ func (x *AuctionSignerStatus) String() string {
 func (*AuctionSignerStatus) ProtoMessage() {}
 
 func (x *AuctionSignerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +300,7 @@ func (x *AuctionSignerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionSignerStatus.ProtoReflect.Descriptor instead.
 func (*AuctionSignerStatus) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AuctionSignerStatus) GetHeadIndex() uint64 {
@@ -242,7 +331,7 @@ type AuctionCommandResult struct {
 
 func (x *AuctionCommandResult) Reset() {
 	*x = AuctionCommandResult{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +343,7 @@ func (x *AuctionCommandResult) String() string {
 func (*AuctionCommandResult) ProtoMessage() {}
 
 func (x *AuctionCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +356,7 @@ func (x *AuctionCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionCommandResult.ProtoReflect.Descriptor instead.
 func (*AuctionCommandResult) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuctionCommandResult) GetRecordIndex() uint64 {
@@ -302,7 +391,7 @@ type AuctionBallot struct {
 
 func (x *AuctionBallot) Reset() {
 	*x = AuctionBallot{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +403,7 @@ func (x *AuctionBallot) String() string {
 func (*AuctionBallot) ProtoMessage() {}
 
 func (x *AuctionBallot) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +416,7 @@ func (x *AuctionBallot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionBallot.ProtoReflect.Descriptor instead.
 func (*AuctionBallot) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuctionBallot) GetNumber() uint64 {
@@ -359,7 +448,7 @@ type AuctionProposal struct {
 
 func (x *AuctionProposal) Reset() {
 	*x = AuctionProposal{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +460,7 @@ func (x *AuctionProposal) String() string {
 func (*AuctionProposal) ProtoMessage() {}
 
 func (x *AuctionProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +473,7 @@ func (x *AuctionProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionProposal.ProtoReflect.Descriptor instead.
 func (*AuctionProposal) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuctionProposal) GetFence() *AuctionBallot {
@@ -424,7 +513,16 @@ const file_tuvalo_peer_v1_auction_log_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"O\n" +
 	"\x10AuctionReadIndex\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
-	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\"K\n" +
+	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\"\xc8\x01\n" +
+	"\x11AuctionUnfinished\x12\x1d\n" +
+	"\n" +
+	"head_index\x18\x01 \x01(\x04R\theadIndex\x12%\n" +
+	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12 \n" +
+	"\fhas_no_probe\x18\x04 \x01(\bR\n" +
+	"hasNoProbe\x12\x1b\n" +
+	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12\x1a\n" +
+	"\bauctions\x18\x06 \x03(\fR\bauctions\"K\n" +
 	"\x0eAuctionRecords\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
@@ -458,19 +556,20 @@ func file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_auction_log_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_auction_log_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tuvalo_peer_v1_auction_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tuvalo_peer_v1_auction_log_proto_goTypes = []any{
 	(*AuctionHead)(nil),          // 0: tuvalo.peer.v1.AuctionHead
 	(*AuctionReadIndex)(nil),     // 1: tuvalo.peer.v1.AuctionReadIndex
-	(*AuctionRecords)(nil),       // 2: tuvalo.peer.v1.AuctionRecords
-	(*AuctionSignerStatus)(nil),  // 3: tuvalo.peer.v1.AuctionSignerStatus
-	(*AuctionCommandResult)(nil), // 4: tuvalo.peer.v1.AuctionCommandResult
-	(*AuctionBallot)(nil),        // 5: tuvalo.peer.v1.AuctionBallot
-	(*AuctionProposal)(nil),      // 6: tuvalo.peer.v1.AuctionProposal
+	(*AuctionUnfinished)(nil),    // 2: tuvalo.peer.v1.AuctionUnfinished
+	(*AuctionRecords)(nil),       // 3: tuvalo.peer.v1.AuctionRecords
+	(*AuctionSignerStatus)(nil),  // 4: tuvalo.peer.v1.AuctionSignerStatus
+	(*AuctionCommandResult)(nil), // 5: tuvalo.peer.v1.AuctionCommandResult
+	(*AuctionBallot)(nil),        // 6: tuvalo.peer.v1.AuctionBallot
+	(*AuctionProposal)(nil),      // 7: tuvalo.peer.v1.AuctionProposal
 }
 var file_tuvalo_peer_v1_auction_log_proto_depIdxs = []int32{
-	5, // 0: tuvalo.peer.v1.AuctionProposal.fence:type_name -> tuvalo.peer.v1.AuctionBallot
-	5, // 1: tuvalo.peer.v1.AuctionProposal.ballot:type_name -> tuvalo.peer.v1.AuctionBallot
+	6, // 0: tuvalo.peer.v1.AuctionProposal.fence:type_name -> tuvalo.peer.v1.AuctionBallot
+	6, // 1: tuvalo.peer.v1.AuctionProposal.ballot:type_name -> tuvalo.peer.v1.AuctionBallot
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -489,7 +588,7 @@ func file_tuvalo_peer_v1_auction_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_auction_log_proto_rawDesc), len(file_tuvalo_peer_v1_auction_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

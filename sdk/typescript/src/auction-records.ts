@@ -46,6 +46,8 @@ export interface Auction {
   openingRound: number;
   /** One gateway's unsigned list of the closing rounds that may have lost bids in a recovery. Submit your bids again if it is not empty. */
   incompleteClosingRounds?: number[];
+  /** One gateway's word that an earlier command of the exchange may still change the auction, once enough keypers are up. */
+  undecided?: boolean;
   /** Set once the auction is locked. */
   lockNumber?: number;
 }

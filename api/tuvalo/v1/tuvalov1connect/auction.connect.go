@@ -55,9 +55,10 @@ const (
 // AuctionServiceClient is a client for the tuvalo.v1.AuctionService service.
 type AuctionServiceClient interface {
 	// Needs the exchange's bearer token, of the same credential that has signed the command. Returns once the command is final.
-	// Repeating a recorded command is harmless. After an error, the outcome is unknown until the command's last round.
+	// Repeating a recorded command is harmless. After an error, GetAuction shows the outcome once the command's last round
+	// has passed, unless it reports `undecided`. A refusal is about this request, and not about another one with the same command.
 	SubmitAuctionCommand(context.Context, *connect.Request[v1.SubmitAuctionCommandRequest]) (*connect.Response[v1.SubmitAuctionCommandResponse], error)
-	// Fails with NOT_FOUND if the market has never used the name.
+	// Fails with NOT_FOUND if the market has never used the name, and with UNAVAILABLE while a creation is undecided.
 	GetAuction(context.Context, *connect.Request[v1.GetAuctionRequest]) (*connect.Response[v1.GetAuctionResponse], error)
 	// Returns one page of the market's auctions, in the order of their creation.
 	ListAuctions(context.Context, *connect.Request[v1.ListAuctionsRequest]) (*connect.Response[v1.ListAuctionsResponse], error)
@@ -136,9 +137,10 @@ func (c *auctionServiceClient) GetAuctionKey(ctx context.Context, req *connect.R
 // AuctionServiceHandler is an implementation of the tuvalo.v1.AuctionService service.
 type AuctionServiceHandler interface {
 	// Needs the exchange's bearer token, of the same credential that has signed the command. Returns once the command is final.
-	// Repeating a recorded command is harmless. After an error, the outcome is unknown until the command's last round.
+	// Repeating a recorded command is harmless. After an error, GetAuction shows the outcome once the command's last round
+	// has passed, unless it reports `undecided`. A refusal is about this request, and not about another one with the same command.
 	SubmitAuctionCommand(context.Context, *connect.Request[v1.SubmitAuctionCommandRequest]) (*connect.Response[v1.SubmitAuctionCommandResponse], error)
-	// Fails with NOT_FOUND if the market has never used the name.
+	// Fails with NOT_FOUND if the market has never used the name, and with UNAVAILABLE while a creation is undecided.
 	GetAuction(context.Context, *connect.Request[v1.GetAuctionRequest]) (*connect.Response[v1.GetAuctionResponse], error)
 	// Returns one page of the market's auctions, in the order of their creation.
 	ListAuctions(context.Context, *connect.Request[v1.ListAuctionsRequest]) (*connect.Response[v1.ListAuctionsResponse], error)

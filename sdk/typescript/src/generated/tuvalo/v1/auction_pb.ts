@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/auction.proto.
  */
 export const file_tuvalo_v1_auction: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvYXVjdGlvbi5wcm90bxIJdHV2YWxvLnYxIq4CCg5BdWN0aW9uU3VtbWFyeRIMCgRuYW1lGAEgASgJEg4KBm51bWJlchgCIAEoBBIQCghpZGVudGl0eRgDIAEoDBISCgpwdWJsaWNfa2V5GAQgASgMEiYKBXRlcm1zGAUgASgLMhcudHV2YWxvLnYxLkF1Y3Rpb25UZXJtcxIPCgd2ZXJzaW9uGAYgASgEEigKBnN0YXR1cxgHIAEoDjIYLnR1dmFsby52MS5BdWN0aW9uU3RhdHVzEhYKDmNsb3Npbmdfcm91bmRzGAggAygEEhUKDW9wZW5pbmdfcm91bmQYCSABKAQSEwoLbG9ja19udW1iZXIYCiABKAQSIQoZaW5jb21wbGV0ZV9jbG9zaW5nX3JvdW5kcxgLIAMoBBIOCgZoYWx0ZWQYDCABKAgipQEKDEF1Y3Rpb25UZXJtcxIWCg5lYXJsaWVzdF9yb3VuZBgBIAEoBBIUCgxsYXRlc3Rfcm91bmQYAiABKAQSMwoMYmVmb3JlX2Nsb3NlGAMgASgLMh0udHV2YWxvLnYxLkF1Y3Rpb25QZXJtaXNzaW9ucxIyCgthZnRlcl9jbG9zZRgEIAEoCzIdLnR1dmFsby52MS5BdWN0aW9uUGVybWlzc2lvbnMiRAoSQXVjdGlvblBlcm1pc3Npb25zEhAKCHBvc3Rwb25lGAEgASgIEgwKBGhhbHQYAiABKAgSDgoGY2FuY2VsGAMgASgIIi4KG1N1Ym1pdEF1Y3Rpb25Db21tYW5kUmVxdWVzdBIPCgdjb21tYW5kGAEgASgMIlwKHFN1Ym1pdEF1Y3Rpb25Db21tYW5kUmVzcG9uc2USEAoIZXhjZXJwdHMYASADKAwSKgoHcmVmdXNhbBgCIAEoCzIZLnR1dmFsby52MS5BdWN0aW9uUmVmdXNhbCJSCg5BdWN0aW9uUmVmdXNhbBIvCgZyZWFzb24YASABKA4yHy50dXZhbG8udjEuQXVjdGlvblJlZnVzYWxSZWFzb24SDwoHbWVzc2FnZRgCIAEoCSI4ChFHZXRBdWN0aW9uUmVxdWVzdBIMCgRuYW1lGAEgASgJEhUKDWtub3duX3ZlcnNpb24YAiABKAQiUgoSR2V0QXVjdGlvblJlc3BvbnNlEioKB2F1Y3Rpb24YASABKAsyGS50dXZhbG8udjEuQXVjdGlvblN1bW1hcnkSEAoIZXhjZXJwdHMYAiADKAwiQQoTTGlzdEF1Y3Rpb25zUmVxdWVzdBIUCgxhZnRlcl9udW1iZXIYASABKAQSFAoMb25seV9wZW5kaW5nGAIgASgIIkMKFExpc3RBdWN0aW9uc1Jlc3BvbnNlEisKCGF1Y3Rpb25zGAEgAygLMhkudHV2YWxvLnYxLkF1Y3Rpb25TdW1tYXJ5IhYKFEdldEF1Y3Rpb25LZXlSZXF1ZXN0IisKFUdldEF1Y3Rpb25LZXlSZXNwb25zZRISCgpwdWJsaWNfa2V5GAEgASgMKqEBCg1BdWN0aW9uU3RhdHVzEh4KGkFVQ1RJT05fU1RBVFVTX1VOU1BFQ0lGSUVEEAASHAoYQVVDVElPTl9TVEFUVVNfU0NIRURVTEVEEAESGQoVQVVDVElPTl9TVEFUVVNfSEFMVEVEEAISHAoYQVVDVElPTl9TVEFUVVNfQ0FOQ0VMTEVEEAMSGQoVQVVDVElPTl9TVEFUVVNfTE9DS0VEEAQqzwIKFEF1Y3Rpb25SZWZ1c2FsUmVhc29uEiYKIkFVQ1RJT05fUkVGVVNBTF9SRUFTT05fVU5TUEVDSUZJRUQQABIkCiBBVUNUSU9OX1JFRlVTQUxfUkVBU09OX01BTEZPUk1FRBABEicKI0FVQ1RJT05fUkVGVVNBTF9SRUFTT05fVU5BVVRIT1JJWkVEEAISKgomQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9VTktOT1dOX0FVQ1RJT04QAxIjCh9BVUNUSU9OX1JFRlVTQUxfUkVBU09OX0NPTkZMSUNUEAQSIwofQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9UT09fTEFURRAFEigKJEFVQ1RJT05fUkVGVVNBTF9SRUFTT05fQUdBSU5TVF9URVJNUxAGEiAKHEFVQ1RJT05fUkVGVVNBTF9SRUFTT05fTElNSVQQBzLzAgoOQXVjdGlvblNlcnZpY2USZwoUU3VibWl0QXVjdGlvbkNvbW1hbmQSJi50dXZhbG8udjEuU3VibWl0QXVjdGlvbkNvbW1hbmRSZXF1ZXN0GicudHV2YWxvLnYxLlN1Ym1pdEF1Y3Rpb25Db21tYW5kUmVzcG9uc2USTgoKR2V0QXVjdGlvbhIcLnR1dmFsby52MS5HZXRBdWN0aW9uUmVxdWVzdBodLnR1dmFsby52MS5HZXRBdWN0aW9uUmVzcG9uc2UiA5ACARJUCgxMaXN0QXVjdGlvbnMSHi50dXZhbG8udjEuTGlzdEF1Y3Rpb25zUmVxdWVzdBofLnR1dmFsby52MS5MaXN0QXVjdGlvbnNSZXNwb25zZSIDkAIBElIKDUdldEF1Y3Rpb25LZXkSHy50dXZhbG8udjEuR2V0QXVjdGlvbktleVJlcXVlc3QaIC50dXZhbG8udjEuR2V0QXVjdGlvbktleVJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM");
+  fileDesc("Chd0dXZhbG8vdjEvYXVjdGlvbi5wcm90bxIJdHV2YWxvLnYxIq4CCg5BdWN0aW9uU3VtbWFyeRIMCgRuYW1lGAEgASgJEg4KBm51bWJlchgCIAEoBBIQCghpZGVudGl0eRgDIAEoDBISCgpwdWJsaWNfa2V5GAQgASgMEiYKBXRlcm1zGAUgASgLMhcudHV2YWxvLnYxLkF1Y3Rpb25UZXJtcxIPCgd2ZXJzaW9uGAYgASgEEigKBnN0YXR1cxgHIAEoDjIYLnR1dmFsby52MS5BdWN0aW9uU3RhdHVzEhYKDmNsb3Npbmdfcm91bmRzGAggAygEEhUKDW9wZW5pbmdfcm91bmQYCSABKAQSEwoLbG9ja19udW1iZXIYCiABKAQSIQoZaW5jb21wbGV0ZV9jbG9zaW5nX3JvdW5kcxgLIAMoBBIOCgZoYWx0ZWQYDCABKAgipQEKDEF1Y3Rpb25UZXJtcxIWCg5lYXJsaWVzdF9yb3VuZBgBIAEoBBIUCgxsYXRlc3Rfcm91bmQYAiABKAQSMwoMYmVmb3JlX2Nsb3NlGAMgASgLMh0udHV2YWxvLnYxLkF1Y3Rpb25QZXJtaXNzaW9ucxIyCgthZnRlcl9jbG9zZRgEIAEoCzIdLnR1dmFsby52MS5BdWN0aW9uUGVybWlzc2lvbnMiRAoSQXVjdGlvblBlcm1pc3Npb25zEhAKCHBvc3Rwb25lGAEgASgIEgwKBGhhbHQYAiABKAgSDgoGY2FuY2VsGAMgASgIIi4KG1N1Ym1pdEF1Y3Rpb25Db21tYW5kUmVxdWVzdBIPCgdjb21tYW5kGAEgASgMIlwKHFN1Ym1pdEF1Y3Rpb25Db21tYW5kUmVzcG9uc2USEAoIZXhjZXJwdHMYASADKAwSKgoHcmVmdXNhbBgCIAEoCzIZLnR1dmFsby52MS5BdWN0aW9uUmVmdXNhbCJSCg5BdWN0aW9uUmVmdXNhbBIvCgZyZWFzb24YASABKA4yHy50dXZhbG8udjEuQXVjdGlvblJlZnVzYWxSZWFzb24SDwoHbWVzc2FnZRgCIAEoCSJWChFHZXRBdWN0aW9uUmVxdWVzdBIMCgRuYW1lGAEgASgJEhUKDWtub3duX3ZlcnNpb24YAiABKAQSHAoUc2tpcF91bmRlY2lkZWRfY2hlY2sYAyABKAgifwoSR2V0QXVjdGlvblJlc3BvbnNlEioKB2F1Y3Rpb24YASABKAsyGS50dXZhbG8udjEuQXVjdGlvblN1bW1hcnkSEAoIZXhjZXJwdHMYAiADKAwSEQoJdW5kZWNpZGVkGAMgASgIEhgKEGN1dG9mZl9tYXJnaW5fbXMYBCABKA0iQQoTTGlzdEF1Y3Rpb25zUmVxdWVzdBIUCgxhZnRlcl9udW1iZXIYASABKAQSFAoMb25seV9wZW5kaW5nGAIgASgIIkMKFExpc3RBdWN0aW9uc1Jlc3BvbnNlEisKCGF1Y3Rpb25zGAEgAygLMhkudHV2YWxvLnYxLkF1Y3Rpb25TdW1tYXJ5IhYKFEdldEF1Y3Rpb25LZXlSZXF1ZXN0IisKFUdldEF1Y3Rpb25LZXlSZXNwb25zZRISCgpwdWJsaWNfa2V5GAEgASgMKqEBCg1BdWN0aW9uU3RhdHVzEh4KGkFVQ1RJT05fU1RBVFVTX1VOU1BFQ0lGSUVEEAASHAoYQVVDVElPTl9TVEFUVVNfU0NIRURVTEVEEAESGQoVQVVDVElPTl9TVEFUVVNfSEFMVEVEEAISHAoYQVVDVElPTl9TVEFUVVNfQ0FOQ0VMTEVEEAMSGQoVQVVDVElPTl9TVEFUVVNfTE9DS0VEEAQqzwIKFEF1Y3Rpb25SZWZ1c2FsUmVhc29uEiYKIkFVQ1RJT05fUkVGVVNBTF9SRUFTT05fVU5TUEVDSUZJRUQQABIkCiBBVUNUSU9OX1JFRlVTQUxfUkVBU09OX01BTEZPUk1FRBABEicKI0FVQ1RJT05fUkVGVVNBTF9SRUFTT05fVU5BVVRIT1JJWkVEEAISKgomQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9VTktOT1dOX0FVQ1RJT04QAxIjCh9BVUNUSU9OX1JFRlVTQUxfUkVBU09OX0NPTkZMSUNUEAQSIwofQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9UT09fTEFURRAFEigKJEFVQ1RJT05fUkVGVVNBTF9SRUFTT05fQUdBSU5TVF9URVJNUxAGEiAKHEFVQ1RJT05fUkVGVVNBTF9SRUFTT05fTElNSVQQBzLzAgoOQXVjdGlvblNlcnZpY2USZwoUU3VibWl0QXVjdGlvbkNvbW1hbmQSJi50dXZhbG8udjEuU3VibWl0QXVjdGlvbkNvbW1hbmRSZXF1ZXN0GicudHV2YWxvLnYxLlN1Ym1pdEF1Y3Rpb25Db21tYW5kUmVzcG9uc2USTgoKR2V0QXVjdGlvbhIcLnR1dmFsby52MS5HZXRBdWN0aW9uUmVxdWVzdBodLnR1dmFsby52MS5HZXRBdWN0aW9uUmVzcG9uc2UiA5ACARJUCgxMaXN0QXVjdGlvbnMSHi50dXZhbG8udjEuTGlzdEF1Y3Rpb25zUmVxdWVzdBofLnR1dmFsby52MS5MaXN0QXVjdGlvbnNSZXNwb25zZSIDkAIBElIKDUdldEF1Y3Rpb25LZXkSHy50dXZhbG8udjEuR2V0QXVjdGlvbktleVJlcXVlc3QaIC50dXZhbG8udjEuR2V0QXVjdGlvbktleVJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM");
 
 /**
  * The gateway's summary of an auction. Only its excerpts prove it.
@@ -248,6 +248,13 @@ export type GetAuctionRequest = Message<"tuvalo.v1.GetAuctionRequest"> & {
    * @generated from field: uint64 known_version = 2;
    */
   knownVersion: bigint;
+
+  /**
+   * Leaves `undecided` unset, as a `known_version` does. That check can take a second while nodes fail.
+   *
+   * @generated from field: bool skip_undecided_check = 3;
+   */
+  skipUndecidedCheck: boolean;
 };
 
 /**
@@ -272,6 +279,21 @@ export type GetAuctionResponse = Message<"tuvalo.v1.GetAuctionResponse"> & {
    * @generated from field: repeated bytes excerpts = 2;
    */
   excerpts: Uint8Array[];
+
+  /**
+   * An earlier command may still change the auction, even after its last round: the registry has begun
+   * to record it, or cannot rule that out. It is decided once a threshold of the keypers and a leader are up.
+   *
+   * @generated from field: bool undecided = 3;
+   */
+  undecided: boolean;
+
+  /**
+   * The market's cutoff margin.
+   *
+   * @generated from field: uint32 cutoff_margin_ms = 4;
+   */
+  cutoffMarginMs: number;
 };
 
 /**
@@ -450,14 +472,15 @@ export const AuctionRefusalReasonSchema: GenEnum<AuctionRefusalReason> = /*@__PU
   enumDesc(file_tuvalo_v1_auction, 1);
 
 /**
- * Every answer includes each change that was acknowledged before the call.
+ * Every answer includes each change that was acknowledged, or that an answer has shown, before the call.
  *
  * @generated from service tuvalo.v1.AuctionService
  */
 export const AuctionService: GenService<{
   /**
    * Needs the exchange's bearer token, of the same credential that has signed the command. Returns once the command is final.
-   * Repeating a recorded command is harmless. After an error, the outcome is unknown until the command's last round.
+   * Repeating a recorded command is harmless. After an error, GetAuction shows the outcome once the command's last round
+   * has passed, unless it reports `undecided`. A refusal is about this request, and not about another one with the same command.
    *
    * @generated from rpc tuvalo.v1.AuctionService.SubmitAuctionCommand
    */
@@ -467,7 +490,7 @@ export const AuctionService: GenService<{
     output: typeof SubmitAuctionCommandResponseSchema;
   },
   /**
-   * Fails with NOT_FOUND if the market has never used the name.
+   * Fails with NOT_FOUND if the market has never used the name, and with UNAVAILABLE while a creation is undecided.
    *
    * @generated from rpc tuvalo.v1.AuctionService.GetAuction
    */
