@@ -87,10 +87,12 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 		output.LastScheduledRound,
 	)
 	if output.Role == string(network.RoleGateway) {
-		advice = fmt.Sprintf("rounds %s may lack acknowledged bids, and open only with --accept-incomplete\n"+
-			"if the group had lost its majority, recent enrolments and changes of the cutoff may be lost: check them\n"+
-			"in that case all delegated credentials have ended: issue new ones\n"+
-			"if \"tuvalo consumer list\" shows the consumer recovery, no bid expires: check the others, then remove it", output.IncompleteRounds)
+		advice = "if the group had lost its majority, recent enrolments and changes of the cutoff may be lost: check them\n" +
+			"in that case all delegated credentials have ended: issue new ones\n" +
+			"if \"tuvalo consumer list\" shows the consumer recovery, no bid expires: check the others, then remove it"
+	}
+	if len(output.IncompleteRounds) > 0 {
+		advice = fmt.Sprintf("rounds %s may lack acknowledged bids, and open only with --accept-incomplete\n%s", output.IncompleteRounds, advice)
 	}
 	if len(output.IncompleteAuctions) > 0 {
 		advice += fmt.Sprintf("\nthe auctions %q may lack acknowledged bids: ask the traders of those that are open to submit again", output.IncompleteAuctions)

@@ -174,7 +174,7 @@ func (g *gateway) startAdmission() {
 		Chain: g.runtime.Chain, Log: g.log, Schedule: g.follower.GetConfirmedSchedule(), Auctions: storableAuctions{g.catalog, g.group},
 		DefaultBidsPerSecond: cmp.Or(g.runtime.Config.Gateway.TraderBidsPerSecond, admission.DefaultTraderBidsPerSecond),
 		CPU:                  g.runtime.Env.CPU, CoreCount: g.runtime.Env.CPU.ReserveCores(),
-		GetSpace: space.GetSpace, GetTiming: timing.GetTiming, ReserveRounds: g.witness.ReserveRounds,
+		GetSpace: space.GetSpace, GetLostSets: g.history.GetLostRounds, GetTiming: timing.GetTiming, ReserveRounds: g.witness.ReserveRounds,
 		IsRetiring: func() bool { return retention.IsRetiring(g.follower.GetChain()) },
 	})
 	g.runtime.Go("admission", g.admitter.Run)

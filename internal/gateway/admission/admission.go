@@ -26,8 +26,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -65,6 +65,8 @@ type Config struct {
 	Schedule Schedule
 	Auctions Auctions
 	GetSpace func() Space
+	// GetLostSets returns the keys of the sets of which no gateway has a whole copy. It may be nil.
+	GetLostSets func() roundset.Set
 	// IsRetiring reports whether the market admits no new bids. It may be nil.
 	IsRetiring func() bool
 	// ReserveRounds returns once a recovery that loses bids for rounds would mark them. It may be nil.
@@ -229,8 +231,8 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 		return nil, err
 	}
 	for i := range outcomes {
-		if outcomes[i].Verdict == bidlog.VerdictUnreadable {
-			return nil, fmt.Errorf("%w: no gateway can read the record that the bid with ID %s may have", segment.ErrIncomplete, outcomes[i].Sealed.ID)
+		if err := a.checkReadable(&outcomes[i]); err != nil {
+			return nil, err
 		}
 	}
 	return outcomes, nil

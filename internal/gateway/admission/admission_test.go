@@ -17,6 +17,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -241,4 +243,28 @@ func TestOverloadedGatewayAcknowledgesAStoredBid(t *testing.T) {
 	conflicting := cluster.Seal(encapsulation, bids[0].Sealed.ID, nil)
 	requireVerdicts(t, admitter, getBytes(bids[0], bids[1], conflicting),
 		stored, bidlog.VerdictOverloaded, bidlog.VerdictOverloaded)
+}
+
+// Only a restore or a discard ends the loss, and a discard drops every bid of the set.
+func TestLostSetGivesNoReceipt(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	trader := cluster.EnrollTrader("trader", 0)
+	admitter, _, _ := newAdmitter(t, cluster)
+	var lostSets atomic.Pointer[roundset.Set]
+	lostSets.Store(&roundset.Set{})
+	admitter.GetLostSets = func() roundset.Set { return *lostSets.Load() }
+	seal := func(round network.Round, id byte) *bidlog.Submission {
+		return cluster.Seal(cluster.NewSealer(round).Encapsulate(trader), bid.ID{id}, nil)
+	}
+	earlier, later := seal(9, 1), seal(9, 2)
+	requireVerdicts(t, admitter, getBytes(earlier), stored)
+
+	lostSets.Store(new(roundset.New(9, 9)))
+	outcomes := requireVerdicts(t, admitter, getBytes(later, seal(10, 3)), bidlog.VerdictSetLost, stored)
+	require.Contains(t, outcomes[0].Explanation, "no gateway has a whole copy of round 9")
+	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(earlier))
+	require.ErrorIs(t, err, segment.ErrIncomplete)
+
+	lostSets.Store(&roundset.Set{})
+	requireVerdicts(t, admitter, getBytes(earlier, later), stored, stored)
 }

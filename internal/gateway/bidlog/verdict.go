@@ -50,6 +50,8 @@ const (
 	VerdictUnknownAuction
 	VerdictAuctionHalted
 	VerdictAuctionCancelled
+	// VerdictSetLost means that no gateway has a whole copy of the bid's set.
+	VerdictSetLost
 )
 
 // IsStored reports whether the bid is in the log.
