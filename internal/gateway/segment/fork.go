@@ -46,10 +46,11 @@ func (s *Store) StartFork(generation uint64, lastRound network.Round) Fork {
 }
 
 // resetExpiry forgets the expiry of an earlier generation, whose rounds above expiredThrough the new one retains.
-// Their files may be gone, so they are verified again. It requires the store's mutex.
+// Their files and ID index entries may be gone, so they are verified and indexed again. It requires the store's mutex.
 func (s *Store) resetExpiry(expiredThrough network.Round) {
 	if retained := roundset.New(expiredThrough+1, max(s.view.ExpiredThrough, s.knownExpiredThrough)); len(retained) > 0 {
 		s.held.Missing.Bids, s.synced.Missing.Bids = s.held.Missing.Bids.Union(retained), s.synced.Missing.Bids.Union(retained)
+		s.index.limitCoverage(func(n *Inventory) { n.Missing.Bids = n.Missing.Bids.Union(retained) })
 		s.missingChanged.Notify()
 	}
 	s.knownExpiredThrough = 0

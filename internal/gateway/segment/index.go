@@ -44,6 +44,9 @@ type Index struct {
 	partlyIndexed partlyIndexedRounds
 	// flushedThrough is the settled round of the last checkpoint.
 	flushedThrough network.Round
+	// A recovery can retain expired rounds again. So the stored checkpoint lists the rounds up to checkpointExpiredThrough
+	// as missing, and those up to compactingThrough are not indexed while a compaction may drop their entries.
+	checkpointExpiredThrough, compactingThrough network.Round
 
 	flushMutex sync.Mutex
 	// These wake the goroutines of Store.Run.
@@ -68,6 +71,7 @@ func (x *Index) load(view View) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.version++
+	x.indexed.Missing.Bids = x.indexed.Missing.Bids.Union(roundset.New(view.ExpiredThrough+1, x.view.ExpiredThrough))
 	x.indexed.skipTo(view)
 	x.indexed.Missing = Rounds{Bids: setkey.SelectRounds(x.indexed.Missing.Bids)}
 	x.view, x.view.Extents = view, nil
@@ -137,7 +141,7 @@ func (x *Index) IndexRounds(ctx context.Context) error {
 	var unreadable roundset.Set
 	for ctx.Err() == nil {
 		x.mutex.Lock()
-		unindexed, version := x.indexed.Missing.Bids, x.version
+		unindexed, version := x.indexed.Missing.Bids.Subtract(roundset.New(1, x.compactingThrough)), x.version
 		x.mutex.Unlock()
 		pending := unindexed.Subtract(x.segments.GetMissing().Bids).Subtract(unreadable)
 		if len(pending) == 0 {
@@ -203,12 +207,32 @@ func (x *Index) flushIDs() error {
 		x.indexed.Missing.Bids = x.indexed.Missing.Bids.Union(lost)
 		x.indexed.advanceTo(x.view)
 	}
-	checkpoint := x.indexed.Encode()
-	x.flushedThrough = x.indexed.SettledThrough
+	checkpoint, expiredThrough := x.indexed, x.view.ExpiredThrough
+	checkpoint.Missing.Bids = checkpoint.Missing.Bids.Union(roundset.New(1, expiredThrough))
+	x.flushedThrough, x.checkpointExpiredThrough = x.indexed.SettledThrough, min(x.checkpointExpiredThrough, expiredThrough)
 	x.mutex.Unlock()
 	if len(lost) > 0 {
 		x.log.Error("the ID index is damaged; indexing its rounds again", "round_count", lost.Count())
 		wakeup.Signal(x.indexingDue)
 	}
-	return x.directory.RecordFailure(x.ids.Flush(checkpoint))
+	if err := x.ids.Flush(checkpoint.Encode()); err != nil {
+		return x.directory.RecordFailure(err)
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.checkpointExpiredThrough = expiredThrough
+	return nil
+}
+
+// compactIDs drops the entries of expired rounds, once the stored checkpoint no longer claims them.
+func (x *Index) compactIDs(ctx context.Context) error {
+	x.mutex.Lock()
+	through := min(x.checkpointExpiredThrough, x.view.ExpiredThrough)
+	x.compactingThrough = through
+	x.mutex.Unlock()
+	err := x.ids.Compact(ctx, through)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.compactingThrough = 0
+	return err
 }

@@ -35,7 +35,7 @@ func (s *Store) Run(ctx context.Context) error {
 	repeat(s.index.flushDue, maintenanceInterval, s.index.flushIDsIfDue)
 	repeat(s.index.indexingDue, maintenanceInterval, func() error { return s.index.IndexRounds(ctx) })
 	repeat(nil, maintenanceInterval, func() error { return s.RemoveExpired(ctx) })
-	repeat(nil, maintenanceInterval, func() error { return s.index.ids.Compact(ctx, s.getSegmentView(ID{}).ExpiredThrough) })
+	repeat(nil, maintenanceInterval, func() error { return s.index.compactIDs(ctx) })
 	tasks.Go(func() error { return s.runScrub(ctx) })
 	return tasks.Wait()
 }
