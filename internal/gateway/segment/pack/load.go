@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
@@ -16,36 +18,65 @@ import (
 // rescanInterval limits the attempts to read hidden headers, because each read of a bad sector can take seconds.
 const rescanInterval = time.Second
 
-// loadIfStale reads the pack's chunks unless they are known. It requires writeMutex.
+// fileVersion changes with each write to a file. It is zero for an absent one.
+type fileVersion struct {
+	size            uint64
+	changeUnixNanos int64
+}
+
+// newFileVersion takes the result of a Stat, and returns the zero version with its error.
+func newFileVersion(info vfs.FileInfo, err error) (fileVersion, error) {
+	if err != nil {
+		return fileVersion{}, err
+	}
+	return fileVersion{uint64(info.Size()), datadir.GetChangeTime(info).UnixNano()}, nil
+}
+
+// readIndexVersion returns the zero version after an error, because a pack can do without its index.
+func (p *pack) readIndexVersion() fileVersion {
+	version, _ := newFileVersion(p.directory.FS.Stat(p.directory.Join(p.indexName)))
+	return version
+}
+
+// recordOwnWrite requires writeMutex and an open file. After an error, the next use loads the pack again.
+func (p *pack) recordOwnWrite() { p.packVersion, _ = newFileVersion(p.file.Stat()) }
+
+// loadIfStale reads the pack's chunks unless they are known. It requires writeMutex, and may close the file.
 func (p *pack) loadIfStale() error {
+	packVersion, err := newFileVersion(p.directory.FS.Stat(p.directory.Join(p.name)))
+	if err != nil && !errors.Is(err, datadir.ErrNotFound) {
+		return err
+	}
+	// An operator may delete or restore either file of a running gateway.
+	indexVersion := p.readIndexVersion()
+	isIndexKnown := indexVersion == p.indexVersion || indexVersion == fileVersion{} || p.isWritingIndex
+	if p.isLoaded.Load() && packVersion == p.packVersion && isIndexKnown {
+		if p.file != nil || !p.hasHiddenHeaders || time.Since(p.loadedAt) < rescanInterval {
+			return nil
+		}
+		return p.load(p.getIndex(), packVersion)
+	}
 	if p.file != nil {
-		return nil
+		// The file may still hold the unsynced writes.
+		if err := p.syncAndClose(p.takeFile()); err != nil {
+			return err
+		}
 	}
-	var fileSize uint64
-	if info, err := p.directory.FS.Stat(p.directory.Join(p.name)); err == nil {
-		fileSize = uint64(info.Size())
-	} else if !errors.Is(err, datadir.ErrNotFound) {
-		return err
+	var data []byte
+	if packVersion.size > 0 {
+		if data, err = p.directory.ReadFile(p.indexName); err != nil && !datadir.IsLost(err) {
+			return err
+		}
 	}
-	// An operator may delete or restore a pack of a running gateway.
-	isKnown := p.isLoaded.Load() && fileSize == p.fileSize
-	switch {
-	case isKnown && (!p.hasHiddenHeaders || time.Since(p.loadedAt) < rescanInterval):
-		return nil
-	case isKnown:
-		return p.load(p.getIndex(), fileSize)
-	case fileSize == 0:
-		return p.load(index{}, 0)
+	if err = p.load(parseIndex(data, p.rounds), packVersion); err == nil {
+		p.indexVersion = indexVersion
 	}
-	data, err := p.directory.ReadFile(p.indexName)
-	if err != nil && !datadir.IsLost(err) {
-		return err
-	}
-	return p.load(parseIndex(data, p.rounds), fileSize)
+	return err
 }
 
 // load sets the pack's state to known and the headers that it lacks.
-func (p *pack) load(known index, fileSize uint64) error {
+func (p *pack) load(known index, version fileVersion) error {
+	fileSize := version.size
 	scan := headerScan{index: known, fileSize: fileSize, isFileHeaderDamaged: true}
 	if fileSize > 0 {
 		file, err := p.directory.FS.Open(p.directory.Join(p.name))
@@ -68,7 +99,7 @@ func (p *pack) load(known index, fileSize uint64) error {
 		chunks.addChunk(found)
 		end = max(end, found.position+found.size)
 	}
-	p.salt, p.end, p.fileSize, p.hiddenPosition = scan.salt, max(alignToBlock(end), headerSize), fileSize, scan.scanPosition
+	p.salt, p.end, p.packVersion, p.hiddenPosition = scan.salt, max(alignToBlock(end), headerSize), version, scan.scanPosition
 	p.needsFileHeader, p.loadedAt = scan.isFileHeaderDamaged, time.Now()
 	if p.isIndexStale = fileSize > 0 && (p.isIndexStale || scan.foundCount > 0); p.isIndexStale {
 		p.needsSync.Store(true)

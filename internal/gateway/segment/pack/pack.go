@@ -41,8 +41,11 @@ type pack struct {
 	salt              salt
 	// headers holds all chunks in the order of their positions.
 	headers []chunk
-	// end is the position of the next header. fileSize is valid while file is nil, and hiddenPosition with hasHiddenHeaders.
-	end, fileSize, hiddenPosition uint64
+	// end is the position of the next header. hiddenPosition is valid with hasHiddenHeaders.
+	end, hiddenPosition uint64
+	// These versions are those after the last load or own write. That of the index is outdated while isWritingIndex is set.
+	packVersion, indexVersion     fileVersion
+	isWritingIndex                bool
 	needsFileHeader, isIndexStale bool
 	loadedAt                      time.Time
 
@@ -85,9 +88,10 @@ func (p *pack) runWrite(write func(*pack) error) error {
 		p.file = file
 		p.openFileCount.Add(1)
 	}
+	defer p.recordOwnWrite()
 	if p.needsSync.Store(true); p.needsFileHeader {
 		// The index has the salt too, so a pack whose first block is unreadable can do without this header.
-		if _, err := p.file.WriteAt(fileHeader.encodeHeader(p.salt), 0); err != nil && (p.fileSize == 0 || !datadir.IsUnreadable(err)) {
+		if _, err := p.file.WriteAt(fileHeader.encodeHeader(p.salt), 0); err != nil && (p.packVersion.size == 0 || !datadir.IsUnreadable(err)) {
 			return err
 		}
 		p.needsFileHeader = false
@@ -150,15 +154,20 @@ func (p *pack) getIndex() index {
 func (p *pack) sync() error {
 	var encoded []byte
 	p.writeMutex.Lock()
+	_ = p.loadIfStale() // A restored index must not be replaced by an outdated one, but the writes need their sync anyway.
 	if p.needsSync.Store(false); p.isIndexStale {
 		p.end = alignToBlock(p.end) // A load then has no padding to scan.
-		encoded, p.isIndexStale = p.getIndex().encode(), false
+		encoded, p.isIndexStale, p.isWritingIndex = p.getIndex().encode(), false, true
 	}
 	p.writeMutex.Unlock()
 	if err := p.syncData(0); err != nil || encoded == nil {
 		return err
 	}
-	return p.directory.WriteFile(p.indexName, encoded)
+	err := p.directory.WriteFile(p.indexName, encoded)
+	p.writeMutex.Lock()
+	defer p.writeMutex.Unlock()
+	p.indexVersion, p.isWritingIndex = p.readIndexVersion(), false
+	return err
 }
 
 // syncData does nothing if fewer than minByteCount bytes are unsynced. Writes continue during its fsync.
@@ -166,6 +175,9 @@ func (p *pack) syncData(minByteCount int) error {
 	p.syncMutex.Lock()
 	defer p.syncMutex.Unlock()
 	p.writeMutex.Lock()
+	if p.file != nil {
+		_ = p.loadIfStale() // The padding would hide a restore. The writes need their sync anyway.
+	}
 	if p.file == nil || p.unsyncedByteCount < minByteCount {
 		p.writeMutex.Unlock()
 		return p.directory.GetFailure() // Another goroutine may have taken the file and failed.
@@ -173,7 +185,11 @@ func (p *pack) syncData(minByteCount int) error {
 	err := p.padFile()
 	file := p.takeFile()
 	p.writeMutex.Unlock()
-	return p.directory.RecordFailure(errors.Join(err, file.SyncData(), file.Close()))
+	return p.directory.RecordFailure(errors.Join(err, p.syncAndClose(file)))
+}
+
+func (p *pack) syncAndClose(file vfs.File) error {
+	return p.directory.RecordFailure(errors.Join(file.SyncData(), file.Close()))
 }
 
 // padFile requires writeMutex.
@@ -182,15 +198,14 @@ func (p *pack) padFile() error {
 	if err != nil {
 		return err
 	}
-	p.end, p.fileSize = alignToBlock(p.end), uint64(info.Size())
-	paddedSize := alignToBlock(p.fileSize)
-	if paddedSize > p.fileSize {
-		_, err = datadir.WriteOverDamage(p.file, make([]byte, paddedSize-p.fileSize), int64(p.fileSize))
+	defer p.recordOwnWrite()
+	p.end = alignToBlock(p.end)
+	if size := uint64(info.Size()); alignToBlock(size) > size {
+		_, err = datadir.WriteOverDamage(p.file, make([]byte, alignToBlock(size)-size), int64(size))
 	}
 	if datadir.IsOutOfSpace(err) {
 		return nil // The data is complete, and a sync must not wait for space.
 	}
-	p.fileSize = paddedSize
 	return err
 }
 
@@ -223,7 +238,7 @@ func (p *pack) removeIfExpired(expiredThrough network.Round) error {
 	if err := errors.Join(p.directory.RemoveFile(p.name), p.directory.RemoveFile(p.indexName)); err != nil {
 		return err
 	}
-	return p.load(index{}, 0)
+	return p.load(index{}, fileVersion{})
 }
 
 // Reader reads one round, including what is written after its opening.
