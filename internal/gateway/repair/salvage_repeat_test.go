@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -66,6 +67,53 @@ func TestSalvageKeepsUnanchoredEmptyRoundsBetweenAnchoredOnes(t *testing.T) {
 				member.service.repeatSalvages(t.Context())
 				member.requireBidSets(missingRounds...)
 			}
+		})
+	}
+}
+
+// The discarded round settles as empty, which writes no record. Its ID index entries stay, and so may its file.
+func TestSalvageDoesNotRefillARoundThatWasDiscardedBeforeItsSettlement(t *testing.T) {
+	for name, test := range map[string]struct{ isSalvagedFirst, isFileDeleted bool }{
+		"repeated salvage":                  {true, false},
+		"repeated salvage without the file": {true, true},
+		"first salvage":                     {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const discardedRound = settledRoundCount + 1
+			g := newTestGroup(t, 0)
+			g.Submit(g.SealMany(g.NewSealer(discardedRound).Encapsulate(g.DeriveKey("trader")), roundBidCount)...)
+			g.attestRound(1)
+			g.attestRound(2)
+			g.addMembers(1)
+			member := g.members[0]
+			salvageArchive := func() {
+				const lostOffset = settledRoundCount * settlementRecordSize
+				member.eraseRange(archiveID, lostOffset, int(g.Leader.History.GetExtent(archiveID).Size)-lostOffset)
+				require.NoError(t, member.repairArchive())
+			}
+			if test.isSalvagedFirst {
+				salvageArchive()
+			}
+			if test.isFileDeleted {
+				require.NoError(t, member.Directory.RemoveFile(segment.GetBidsID(discardedRound).String()))
+			}
+			require.NoError(t, g.Leader.DiscardRounds(t.Context(), segment.Rounds{Bids: roundset.New(discardedRound, discardedRound)}))
+			g.settleNextRound(0)
+			member.CatchUp()
+			if !test.isSalvagedFirst {
+				// The lost records may have included a settlement of the round, so only an operator can call it empty.
+				member.Restart()
+				g.members = nil
+				g.connectMember(member.Replica)
+				member = g.members[0]
+				salvageArchive()
+				member.requireBidSets(discardedRound)
+				return
+			}
+			member.requireBidSets()
+			require.NoError(t, member.History.Sync())
+			member.service.repeatSalvages(t.Context())
+			member.requireBidSets()
 		})
 	}
 }

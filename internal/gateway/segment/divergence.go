@@ -14,7 +14,7 @@ import (
 
 // A gateway that was ahead of a recovered group keeps records of the superseded history in its files and its ID index.
 // Their checksums are valid, so only a running hash can refute them, and a salvage has none. The gateway therefore
-// records which segments may be affected, before it follows the new history.
+// records which segments may be affected, before it follows the new history. The discard of an unsettled round supersedes its bids too.
 
 const divergenceName = "divergence"
 

@@ -73,6 +73,11 @@ func (e *roundEvidence) measureRounds(
 			continue
 		}
 		delete(extents, id.Round)
+		// A marked round may have been discarded before its settlement, which leaves its bytes and its ID index entries.
+		if !isAnchored && view.Incomplete.Contains(id.Round) && e.earlierEmpty.Contains(id.Round) {
+			empty = append(empty, id.Round)
+			continue
+		}
 		maxCount := uint64(math.MaxUint64)
 		if isAnchored {
 			maxCount = set.BidCount
