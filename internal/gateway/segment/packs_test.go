@@ -193,3 +193,28 @@ func TestStoresWithDifferentRootsShareNothing(t *testing.T) {
 	require.True(t, reopened.IsComplete())
 	requireBidCount(t, reopened, 3)
 }
+
+func TestVerifyNamesADamagedOrDeletedPackIndex(t *testing.T) {
+	s := openPackedStore(t, vfs.NewMem())
+	require.NoError(t, errors.Join(appendBids(s, 0, 3), s.Sync()))
+	appendToRound(t, s, testRound+1, 3, time.Time{})
+	require.NoError(t, s.Sync())
+	const indexName = "history/pack-indexes/000000000001-000000001024.index"
+	listDamagedFiles := func() (names []string) {
+		findings, err := Verify(Config{Directory: s.directory}, s.view)
+		require.NoError(t, err)
+		for _, finding := range findings {
+			names = append(names, finding.File)
+		}
+		return names
+	}
+	require.Empty(t, listDamagedFiles())
+	require.NoError(t, faultfs.FlipBit(s.directory.FS, s.directory.Join(indexName), 30))
+	require.Equal(t, []string{indexName}, listDamagedFiles())
+	require.NoError(t, s.directory.RemoveFile(indexName))
+	require.Equal(t, []string{indexName}, listDamagedFiles())
+
+	// A crash can precede the first index of a pack whose rounds the inventory does not claim yet.
+	require.NoError(t, s.directory.WriteFile(s.files.getName(inventoryName), (&inventoryFile{}).encode()))
+	require.Empty(t, listDamagedFiles())
+}

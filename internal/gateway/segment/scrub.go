@@ -133,7 +133,20 @@ func Verify(config Config, view View) ([]datadir.Damage, error) {
 	for _, rounds := range packs {
 		record(s.files.packs.GetPackName(rounds.First), s.files.packs.VerifyHeaders(rounds.First))
 	}
-	s.verifyView(view, skipped, func(id ID, _ uint64, err error) bool { return err == nil || record(s.files.findFileName(id), err) })
+	// An index precedes the inventory that claims a round of its pack.
+	requiredIndexes := map[string]bool{}
+	s.verifyView(view, skipped, func(id ID, size uint64, err error) bool {
+		name := s.files.findFileName(id)
+		if err == nil && size > 0 && name != s.files.getFileName(id) {
+			requiredIndexes[s.files.packs.GetIndexName(id.Round)] = true
+		}
+		return err == nil || record(name, err)
+	})
+	for name := range requiredIndexes {
+		if _, err := s.directory.FS.Stat(s.directory.Join(name)); errors.Is(err, datadir.ErrNotFound) {
+			record(name, err)
+		}
+	}
 	slices.SortFunc(findings, func(left, right datadir.Damage) int { return cmp.Compare(left.File, right.File) })
 	return findings, failure
 }

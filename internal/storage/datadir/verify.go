@@ -39,7 +39,7 @@ func Verify(d *Directory) ([]Damage, error) {
 }
 
 // storeFilePattern matches the names that the stores give their files. A node never reads others, such as .DS_Store or state.bak.
-var storeFilePattern = regexp.MustCompile(`^([0-9a-z-]+(\.(share|0|1))?|traders-.*)$`)
+var storeFilePattern = regexp.MustCompile(`^([0-9a-z-]+(\.(share|index|0|1))?|traders-.*)$`)
 
 // VerifyFiles checks a subdirectory whose store writes only with WriteFile and OverwriteFile.
 func VerifyFiles(d *Directory, subdirectory string) ([]Damage, error) {

@@ -109,6 +109,11 @@ func (s *Set) GetPackName(round network.Round) string {
 	return path.Join(s.config.PackDirectory, formatName(s.getRounds(round), packSuffix))
 }
 
+// GetIndexName returns the name in the data directory of the index of round's pack.
+func (s *Set) GetIndexName(round network.Round) string {
+	return path.Join(s.config.IndexDirectory, formatName(s.getRounds(round), indexSuffix))
+}
+
 // ListPacks returns the rounds of each pack in subdirectory, in ascending order.
 func ListPacks(directory *datadir.Directory, subdirectory string) ([]roundset.Range, error) {
 	return listFiles(directory, subdirectory, packSuffix)
@@ -140,7 +145,7 @@ func (s *Set) acquirePack(round network.Round) *pack {
 		p = &pack{
 			directory: s.config.Directory, rounds: rounds, openFileCount: &s.openFileCount,
 			name:      s.GetPackName(round),
-			indexName: path.Join(s.config.IndexDirectory, formatName(rounds, indexSuffix)),
+			indexName: s.GetIndexName(round),
 		}
 		s.packs[rounds.First] = p
 	}
