@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
@@ -33,8 +35,18 @@ func (g *gateway) newProofSource() consistency.ProofSource {
 		}
 		return 0
 	})
+	g.runtime.OnStatus(g.fillProofStatus)
 	g.runtime.Public.Handle(peerpbconnect.NewHandoverServiceHandler(archive.NewHandoverService(local, g.runtime.Env.Now), node.HandlerOptions))
 	return g.barrier.WrapProofSource(local, 0)
+}
+
+// fillProofStatus covers a roster that an earlier version of the registry has committed too early.
+func (g *gateway) fillProofStatus(status *tuvalov1.NodeStatus) {
+	version, format := g.follower.GetChain().GetLatestRoster().ProofVersion, g.group.GetActiveFormat()
+	if version == network.BatchedProofVersion && format > 0 && format < bidlog.BatchFormat {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("no proof of version %d is archived while the gateways have format %d; "+
+			`start and upgrade each of them, or run "tuvalo admin declare-lost" for one that is gone`, version, format))
+	}
 }
 
 // newLockProofSource is newProofSource for the locks of auctions.

@@ -7,7 +7,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// proofVersionFormat is the first format whose rosters can have a proof version.
+// proofVersionFormat is the first format whose rosters can have a proof version, and whose gateways can archive a batch.
 const proofVersionFormat = 5
 
 // checkProofVersion refuses a proof version while a node is known to be unable to verify that roster.
@@ -25,6 +25,11 @@ func (s *server) checkProofVersion(current, next *network.Roster) error {
 				return fmt.Errorf("proof version %d needs every node upgraded, but %s runs an older version", next.ProofVersion, member.Name)
 			}
 		}
+	}
+	// The ID of the default market is that of the network.
+	if format := s.getMarketFormat(s.runtime.Chain.ID); format < proofVersionFormat {
+		return fmt.Errorf("proof version %d needs every gateway upgraded: the gateways of the default market have reported format %d, expected %d; "+
+			`start and upgrade each of them, or run "tuvalo admin declare-lost" for one that is gone, and then propose again`, next.ProofVersion, format, proofVersionFormat)
 	}
 	return nil
 }

@@ -49,6 +49,8 @@ type server struct {
 	machine  *machine
 	group    *replication.Group
 	clock    *clock
+	// getMarketFormat is that of the witness of generations.
+	getMarketFormat func(marketID network.Hash) uint32
 	// current is closed once the node holds what was confirmed before its start, or when it stops.
 	current    chan struct{}
 	confirmer  *confirmer
@@ -129,6 +131,7 @@ func Setup(runtime *node.Runtime) error {
 	if err != nil {
 		return err
 	}
+	s.getMarketFormat = generations.GetMarketFormat
 	s.clock = newClock(runtime, source, s.machine.assignmentCount.Load, generations.IsFenced)
 	if err := registerAnchorService(s.clock, generations, s.auctions); err != nil {
 		return err

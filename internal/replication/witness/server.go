@@ -113,6 +113,11 @@ func (s *Server) countCompleteMarkets() (count float64) {
 	return count
 }
 
+// GetMarketFormat returns the highest data format that the market's gateways have reported as active, or 0.
+func (s *Server) GetMarketFormat(marketID network.Hash) uint32 {
+	return s.getRecord(marketID.String()).GetFormat()
+}
+
 // IsFenced reports whether peer is a gateway that is not known to have its market's current generation.
 func (s *Server) IsFenced(peer network.Identity) bool {
 	market := s.runtime.Mesh.GetPeerMarket(peer).String()
