@@ -134,17 +134,23 @@ func (d *deployment) removeAbsentKeyper(founders map[network.Role][]*operatedNod
 	wait.Until(d, wait.NewCheck("no secret share file", func() bool { return len(listShareFiles()) == 0 }))
 }
 
-// The gateways lack all attestations of a retired committee, as they do if they are away for longer than its erasure waits.
-func TestRetiredCommitteeSuppliesTheProofsThatTheGatewaysLack(t *testing.T) {
-	t.Parallel()
-	d := newDeployment(t)
+// retireOnlyKeyper founds a network and replaces its keyper. It returns a round that only the removed one can attest.
+func (d *deployment) retireOnlyKeyper() (removed, gateway *operatedNode, round uint64) {
 	founders := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})
-	removed, gateway := founders[network.RoleKeyper][0], founders[network.RoleGateway][0]
-	round := decodeLines[roundLine](d, d.runCommand("round get +2 --json %s", networkFlags))[0].Round
+	removed, gateway = founders[network.RoleKeyper][0], founders[network.RoleGateway][0]
+	round = decodeLines[roundLine](d, d.runCommand("round get +2 --json %s", networkFlags))[0].Round
 	added := d.createNode(network.RoleKeyper, "acme", "")
 	d.startNodes(added)
 	d.changeRoster(formatReplacement([]*operatedNode{removed}, []*operatedNode{added}), listKeyDirectories(removed)...)
 	d.waitForReadiness("the node is retired", removed)
+	return removed, gateway, round
+}
+
+// The gateways lack all attestations of a retired committee, as they do if they are away for longer than its erasure waits.
+func TestRetiredCommitteeSuppliesTheProofsThatTheGatewaysLack(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	removed, gateway, round := d.retireOnlyKeyper()
 
 	removed.Stop()
 	d.wipeNodes(gateway)
@@ -157,6 +163,20 @@ func TestRetiredCommitteeSuppliesTheProofsThatTheGatewaysLack(t *testing.T) {
 	removed.Stop()
 	d.runCommand("proof export %d --output proof.json %s", round, networkFlags)
 	d.runCommand("proof verify proof.json --network network.json")
+}
+
+// The keyper has had its confirmation before the gateway loses the attestations.
+func TestRetiredKeyperThatStillRunsSuppliesLostProofs(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	removed, gateway, round := d.retireOnlyKeyper()
+	d.wipeNodes(gateway)
+	d.startNodes(gateway)
+	d.waitForStatus(`needs_recovery .* the gateway group was founded before`)
+	d.recoverGroup(gateway, "")
+	d.runCommand("proof export %d --output proof.json %s", round, networkFlags)
+	d.runCommand("proof verify proof.json --network network.json")
+	d.waitForReadiness("the node is retired", removed)
 }
 
 func TestCommitteeStatusLooksBeyondTheLatestRelease(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -78,7 +79,7 @@ func findLastRosterVersion(chain *network.Chain, keyper network.Identity) (versi
 	return 0, false
 }
 
-// findUnattested searches one window of one schedule entry, from first or from the keyper's cursor.
+// findUnattested searches one window of one schedule entry, from first or from the next round that the keyper's cursor does not cover.
 func (a *Archive) findUnattested(
 	ctx context.Context, keyper network.Identity, lastVersion uint64, first network.Round,
 ) (*peerpb.HandOverAttestationsResponse, error) {
@@ -87,8 +88,14 @@ func (a *Archive) findUnattested(
 		return nil, err
 	}
 	firstScheduled, lastScheduled := a.Schedule.GetScheduledRange()
+	first = max(first, firstScheduled)
+	if salvaged := a.Log.GetSalvagedRounds().Intersect(roundset.New(first, cursor)); len(salvaged) > 0 {
+		first = salvaged[0].First
+	} else {
+		first = max(first, cursor+1)
+	}
 	// A cursor also passes the rounds of later committees.
-	first = min(max(first, cursor+1, firstScheduled), lastScheduled)
+	first = min(first, lastScheduled)
 	entry, err := a.Schedule.FetchEntry(ctx, first)
 	if err != nil {
 		return nil, err

@@ -24,6 +24,7 @@ import (
 // The erasure of a removed keyper's last epoch waits only for a threshold of its committee, and only for 48 hours.
 // The mesh then refuses that keyper, so it hands its remaining attestations over at the gateways' public listeners.
 // It is retired once the default market has its attestation of each of its rounds.
+// A recovery or a salvage can lose those again, so it repeats the handover for as long as it runs.
 
 const (
 	// MaxHandoverCount releases make a batch, and as many attestations fit into a public request.
@@ -31,6 +32,9 @@ const (
 	handoverRetryDelay      = 200 * time.Millisecond
 	handoverTimeout         = 5 * time.Second
 	maxHandoverResponseSize = 1 << 20
+	// The pause after a complete handover is at least minHandoverPause, and handoverPauseFactor times the duration of its successful calls.
+	minHandoverPause    = 5 * time.Second
+	handoverPauseFactor = 20
 )
 
 type handover struct {
@@ -61,33 +65,45 @@ func (h *handover) run(ctx context.Context) error {
 	client.Timeout = handoverTimeout
 	defer client.CloseIdleConnections()
 	request := &peerpb.HandOverAttestationsRequest{Keyper: h.config.Self[:]}
+	var callDuration time.Duration
 	for gatewayIndex := 0; ; {
 		gateways := follower.GetChain().GetLatestRoster().Gateways
 		gateway := gateways[gatewayIndex%len(gateways)]
 		service := peerpbconnect.NewHandoverServiceClient(
 			client, gateway.URL, protolimit.ClientOption, connect.WithReadMaxBytes(maxHandoverResponseSize))
+		start := time.Now()
 		response, err := service.HandOverAttestations(ctx, connect.NewRequest(request))
-		if err == nil && response.Msg.GetIsComplete() {
-			h.isComplete.Store(true)
-			return nil
-		} else if err == nil {
+		if err == nil {
+			callDuration += time.Since(start)
 			err = h.advanceRequest(request, response.Msg)
 		}
+		var pause time.Duration
 		if err != nil {
 			h.config.Log.Debug("attestations not handed over", "gateway", gateway.Name, "error", err)
-			if gatewayIndex++; !wakeup.Sleep(ctx, handoverRetryDelay) {
-				return nil
-			}
+			gatewayIndex, pause = gatewayIndex+1, handoverRetryDelay
+		} else if response.Msg.GetIsComplete() {
+			callDuration, pause = 0, max(minHandoverPause, handoverPauseFactor*callDuration)
+		}
+		if pause > 0 && !wakeup.Sleep(ctx, pause) {
+			return nil
 		}
 	}
 }
 
-// advanceRequest makes request the answer to response.
+// advanceRequest makes request the answer to response, or the start of the next handover. It updates isComplete.
 func (h *handover) advanceRequest(request *peerpb.HandOverAttestationsRequest, response *peerpb.HandOverAttestationsResponse) (err error) {
+	if response.GetIsComplete() {
+		h.isComplete.Store(true)
+		request.FirstRound, request.Attestations = 0, nil
+		return nil
+	}
 	isRepeated := response.GetNextRound() <= request.GetFirstRound() && (len(request.GetAttestations()) > 0 || len(response.GetReleases()) == 0)
 	request.FirstRound, request.Attestations = response.GetNextRound(), nil
 	if len(response.GetReleases()) > 0 {
 		request.Attestations, err = h.attestReleases(response)
+	}
+	if len(request.GetAttestations()) > 0 {
+		h.isComplete.Store(false)
 	}
 	if err == nil && isRepeated {
 		err = fmt.Errorf("the gateway has not advanced beyond round %d", response.GetNextRound())

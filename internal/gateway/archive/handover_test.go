@@ -1,0 +1,41 @@
+package archive
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+type salvagedLog struct {
+	*bidlog.Log
+	rounds roundset.Set
+}
+
+func (l salvagedLog) GetSalvagedRounds() roundset.Set { return l.rounds }
+
+// singleEntrySchedule assigns all scheduled rounds to one epoch.
+type singleEntrySchedule struct{ *fixture }
+
+func (s singleEntrySchedule) FetchEntry(ctx context.Context, round network.Round) (*network.ScheduleEntry, error) {
+	entry, err := s.fixture.FetchEntry(ctx, round)
+	entry.Assignment.FirstRound, entry.Assignment.LastRound = s.GetScheduledRange()
+	return entry, err
+}
+
+func TestHandoverAsksForSalvagedRoundsBehindTheCursor(t *testing.T) {
+	f := &fixture{Cluster: bidlogtest.NewCluster(t), releasedThrough: 5000}
+	keyper := f.Genesis.Roster.Keypers[0].Identity
+	require.NoError(t, f.Leader.AdvanceCursors(t.Context(), []bidlog.KeyperCursor{{Keyper: keyper, Through: 4000}}))
+	archive := New(Config{Log: salvagedLog{f.Leader.Log, roundset.New(1025, 2048)}, Releases: f, Schedule: singleEntrySchedule{f}, Rosters: f})
+	for first, expected := range map[network.Round]uint64{0: 1025, 2000: 2000, 2049: 4001, 4500: 4500} {
+		response, err := archive.findUnattested(t.Context(), keyper, 0, first)
+		require.NoError(t, err)
+		require.Equal(t, expected, response.GetNextRound())
+	}
+}
