@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
@@ -68,4 +70,22 @@ func TestClaimOfAGatewayThatCannotReadTheMarketsFormatIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "the market has data format 5, but this gateway reads at most format 4")
 	response := c.callWitness(t.Context(), registry, transport.KindGenerationClaim, &peerpb.GenerationRecord{MaxFormat: 5})
 	require.EqualValues(t, witnessedNumber, response.GetRecord().GetNumber())
+}
+
+func TestKeyperDeletesItsDamagedCopiesOfWireLevel4(t *testing.T) {
+	t.Parallel()
+	const name = "founding/generation-copies"
+	c := newFixture(t, 1, 1, hourRounds)
+	keyper := c.keypers[0]
+	restartKeyper := func() error {
+		stopNodes(keyper)
+		startNodes(keyper)
+		_, err := keyper.runtime.Data.ReadFile(name)
+		return err
+	}
+	startNodes(keyper)
+	require.NoError(t, keyper.runtime.Data.WriteFile(name, []byte("copies")))
+	require.NoError(t, restartKeyper())
+	require.NoError(t, faultfs.FlipBit(keyper.Environment.FS, keyper.runtime.Data.Join(name), 10))
+	require.ErrorIs(t, restartKeyper(), datadir.ErrNotFound)
 }

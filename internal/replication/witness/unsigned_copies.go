@@ -42,6 +42,10 @@ type unsignedCopies struct {
 // ServeUnsignedCopies may be called only during a keyper's setup.
 func ServeUnsignedCopies(runtime *node.Runtime, follower *registrysync.Follower, store *quorum.Store) {
 	c := &unsignedCopies{runtime: runtime, follower: follower, store: store}
+	// No peer can repair the file, and a damaged one already reads as empty. A read error may pass, so that file stays.
+	if _, err := runtime.Data.ReadFile(copiesFileName); errors.Is(err, datadir.ErrCorrupt) && !datadir.IsUnreadable(err) {
+		runtime.Log.Warn("deleting a damaged file of an earlier version", "error", errors.Join(err, runtime.Data.RemoveFile(copiesFileName)))
+	}
 	runtime.Mesh.Handle(transport.KindGenerationCopy, func(registry network.Identity, table []byte) {
 		_ = store.SetLocalValue(registry, copyName, table) // The gateways' own copies stand in for one that is too large.
 	})
