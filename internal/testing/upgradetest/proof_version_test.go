@@ -37,6 +37,8 @@ func TestProofVersion2WaitsForEveryUpgrade(t *testing.T) {
 	require.ErrorContains(t, err, gateway.Name+" runs an older version")
 
 	n.upgradeNodes(gateway)
+	n.waitForActivation(network.RoleGateway)
+	n.submitBid(4) // The confirmation of its receipt reports the new format to the registry.
 	_, err = n.client.ApproveRoster(n.ctx, keys.Identity, roster)
 	require.NoError(t, err)
 	wait.Until(t, wait.NewCheck("the takeover", func() bool {
