@@ -179,19 +179,20 @@ test-next-go:
 	GOTOOLCHAIN=go1.27.3 go build ./...
 	GOTOOLCHAIN=go1.27.3 go test ./internal/crypto/pairing/... ./bid
 
-# Upgrades a running network of the previous version, runs its clients against this one, and upgrades
+# Upgrades running networks of formats 4 and 5, runs their clients against this one, and upgrades
 # stopped networks of formats 1 to 3, also with damaged data. Needs the git history.
 FIRST := $(TOOLS)/version-a70d850
 SECOND := $(TOOLS)/version-c75aba3
 THIRD := $(TOOLS)/version-a8101f2
-PREVIOUS := $(TOOLS)/version-c8ecc101
+FOURTH := $(TOOLS)/version-c8ecc101
+PREVIOUS := $(TOOLS)/version-a511500d
 .PHONY: test-upgrade test-upgrade-networks test-upgrade-damage
 test-upgrade:
 	$(MAKE) -j $(DEADLINE_JOB_COUNT) test-upgrade-networks test-upgrade-damage
 
-test-upgrade-networks: build $(addsuffix /bin/tuvalo,$(FIRST) $(SECOND) $(THIRD) $(PREVIOUS)) $(PREVIOUS)/sdk/dist/index.js
+test-upgrade-networks: build $(addsuffix /bin/tuvalo,$(FIRST) $(SECOND) $(THIRD) $(FOURTH) $(PREVIOUS)) $(PREVIOUS)/sdk/dist/index.js
 	go test ./internal/testing/upgradetest -count 1 -first-directory $(FIRST)/bin -second-directory $(SECOND)/bin \
-		-third-directory $(THIRD)/bin -previous-directory $(PREVIOUS)/bin -previous-sdk $(PREVIOUS)/sdk/dist/index.js \
+		-third-directory $(THIRD)/bin -fourth-directory $(FOURTH)/bin -previous-directory $(PREVIOUS)/bin -previous-sdk $(PREVIOUS)/sdk/dist/index.js \
 		-current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
 
 test-upgrade-damage: $(FIRST)/bin/tuvalo $(PREVIOUS)/bin/tuvalo

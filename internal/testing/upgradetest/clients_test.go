@@ -109,6 +109,7 @@ func TestPreviousClientsUseANewNetwork(t *testing.T) {
 
 func TestPreviousVerifierReadsEvidenceWithoutItsTimes(t *testing.T) {
 	n := startNetwork(t, *currentDirectory, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1})
+	n.oldDirectory = *fourthDirectory
 	bid := n.submitBid(3)
 	receipt := n.runCLI(*currentDirectory, "bid", "lookup", bid.BidID.String(), "--key", n.Join(devnet.TraderKeyFileName), "--json", "--timeout", "2m")
 	export := n.runCLI(*currentDirectory, "round", "export", fmt.Sprint(bid.Round), "--key", n.Join(devnet.ExchangeKeyFileName), "--timeout", "2m")

@@ -12,14 +12,14 @@ import (
 )
 
 func TestUpgradeNeitherEndsNorRevivesACredential(t *testing.T) {
-	n := startNetwork(t, *previousDirectory, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 3})
+	n := startNetwork(t, *fourthDirectory, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 3})
 	gateways := n.GetNodes(network.RoleGateway)
 	issueCredential := func(binaryDirectory, name string) string {
 		n.runCLI(binaryDirectory, "credential", "issue", name, "--scope", "manage-traders", "--key", n.Join(devnet.ExchangeKeyFileName), "-o", n.Join(name))
 		return n.Join(name)
 	}
 	enrollTrader := func(credentialPath string) error {
-		_, err := n.runClient(filepath.Join(*previousDirectory, "tuvalo"), "",
+		_, err := n.runClient(filepath.Join(*fourthDirectory, "tuvalo"), "",
 			"trader", "enroll", network.GetIdentity(n.TraderKey).String(), "--key", credentialPath, "--timeout", "1m")
 		return err
 	}
@@ -32,9 +32,9 @@ func TestUpgradeNeitherEndsNorRevivesACredential(t *testing.T) {
 		n.recoverGateways(binaryDirectory)
 	}
 
-	ended := issueCredential(*previousDirectory, "ended")
-	recoverFromOneDisk(*previousDirectory)
-	valid := []string{issueCredential(*previousDirectory, "previous")}
+	ended := issueCredential(*fourthDirectory, "ended")
+	recoverFromOneDisk(*fourthDirectory)
+	valid := []string{issueCredential(*fourthDirectory, "previous")}
 	for _, gateway := range gateways {
 		n.upgradeNodes(gateway)
 		valid = append(valid, issueCredential(*currentDirectory, "after-"+gateway.Name))
@@ -46,7 +46,7 @@ func TestUpgradeNeitherEndsNorRevivesACredential(t *testing.T) {
 
 	n.waitForActivation(network.RoleGateway)
 	recoverFromOneDisk(*currentDirectory)
-	for _, path := range append(valid, ended, issueCredential(*previousDirectory, "unbound")) {
+	for _, path := range append(valid, ended, issueCredential(*fourthDirectory, "unbound")) {
 		require.ErrorContains(t, enrollTrader(path), "issue a new one, for generation")
 	}
 	require.NoError(t, enrollTrader(issueCredential(*currentDirectory, "current")))

@@ -14,7 +14,7 @@ import (
 
 // The registry cannot see the version of a gateway that is down, but its market keeps the previous format.
 func TestConsumersAndAuctionsWaitForEveryGateway(t *testing.T) {
-	n := startNetwork(t, *previousDirectory, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 3, Period: 250 * time.Millisecond})
+	n := startNetwork(t, *fourthDirectory, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 3, Period: 250 * time.Millisecond})
 	gateways := n.GetNodes(network.RoleGateway)
 	runExchange := func(arguments ...string) error {
 		_, err := n.runClient(filepath.Join(*currentDirectory, "tuvalo"), "", append(arguments, "--key", n.Join(devnet.ExchangeKeyFileName))...)

@@ -30,6 +30,7 @@ import (
 
 var (
 	previousDirectory = flag.String("previous-directory", "", "absolute directory of the previous version's tuvalo and tuvalo-bench")
+	fourthDirectory   = flag.String("fourth-directory", "", "absolute directory of the fourth version's tuvalo and tuvalo-bench, which have no auctions")
 	currentDirectory  = flag.String("current-directory", "", "absolute directory of this version's tuvalo and tuvalo-bench")
 	outputDirectory   = flag.String("output-directory", "", "keep the devnet and the load's report in this directory")
 )
@@ -159,7 +160,7 @@ func (n *fixture) downgradeNode(node *devnet.Node) {
 	n.t.Helper()
 	n.logStep("downgrade %s", node.Name)
 	node.Stop()
-	node.Command[0] = filepath.Join(*previousDirectory, "tuvalo-bench")
+	node.Command[0] = filepath.Join(n.oldDirectory, "tuvalo-bench")
 	n.startNodes(node)
 }
 
@@ -169,7 +170,7 @@ func (n *fixture) requireDowngradeRefusal(node *devnet.Node) {
 	node.Stop()
 	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, filepath.Join(*previousDirectory, "tuvalo"), node.Command[1:]...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, filepath.Join(n.oldDirectory, "tuvalo"), node.Command[1:]...).CombinedOutput()
 	require.EqualError(n.t, err, "exit status 1", "the previous version on the data of %s:\n%s", node.Name, output)
 	require.Regexp(n.t, fmt.Sprint("format version ", replication.CurrentFormat), string(output))
 	n.t.Logf("%s: %s", node.Name, output)

@@ -19,12 +19,12 @@ import (
 )
 
 func TestProofVersion2WaitsForEveryUpgrade(t *testing.T) {
-	n := startNetwork(t, *previousDirectory, devnet.Options{
+	n := startNetwork(t, *fourthDirectory, devnet.Options{
 		KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: 250 * time.Millisecond, EpochDuration: 4 * time.Second,
 	})
 	keyper, gateway := n.GetNodes(network.RoleKeyper)[0], n.GetNodes(network.RoleGateway)[0]
 	n.submitBid(4)
-	oldProofs := n.exportProofs(*previousDirectory)
+	oldProofs := n.exportProofs(*fourthDirectory)
 	n.upgradeNodes(n.GetNodes(network.RoleRegistry)[0], keyper)
 	n.waitForActivation(network.RoleRegistry)
 	n.submitBid(4) // The gateway has connected to the upgraded registry node.
@@ -73,5 +73,5 @@ func TestProofVersion2WaitsForEveryUpgrade(t *testing.T) {
 	require.Contains(t, string(data), `"batch":`)
 	n.runCLI(*currentDirectory, "proof", "verify", newProofs)
 	n.runCLI(*currentDirectory, "proof", "verify", oldProofs)
-	n.runCLI(*previousDirectory, "proof", "verify", oldProofs)
+	n.runCLI(*fourthDirectory, "proof", "verify", oldProofs)
 }

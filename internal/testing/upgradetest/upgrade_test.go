@@ -26,6 +26,12 @@ const historyDuration = 50 * time.Second
 
 // The steps are those of "To upgrade" in CHANGELOG.md.
 func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	t.Run("previous version", func(t *testing.T) { runRollingUpgrade(t, *previousDirectory) })
+	t.Run("fourth version", func(t *testing.T) { runRollingUpgrade(t, *fourthDirectory) })
+}
+
+func runRollingUpgrade(t *testing.T, oldDirectory string) {
 	options := devnet.Options{
 		KeyperCount: 5, Threshold: 3, RegistryCount: 3, GatewayCount: 3, NonVotingGatewayCount: 1,
 		Period: 250 * time.Millisecond, EpochDuration: 5 * time.Second,
@@ -38,7 +44,7 @@ func TestRollingUpgrade(t *testing.T) {
 		}
 		absentCount, batchSize = 8, 6
 	}
-	n := startNetwork(t, *previousDirectory, options)
+	n := startNetwork(t, oldDirectory, options)
 	registries, keypers, gateways := n.GetNodes(network.RoleRegistry), n.GetNodes(network.RoleKeyper), n.GetNodes(network.RoleGateway)
 	voters, laggingGateway := gateways[:len(gateways)-1], gateways[len(gateways)-1]
 	absentKeypers, presentKeypers := keypers[:absentCount], keypers[absentCount:]
@@ -52,7 +58,7 @@ func TestRollingUpgrade(t *testing.T) {
 	// Each mixed state opens a round, and leaves a bid pending for a later state.
 	openAndSubmitBids := func() {
 		n.submitBid(int(n.Genesis.EpochRounds) - 2)
-		n.runCLI(*previousDirectory, "bid", "check", n.submitBid(2).receiptPath, "--timeout", "2m")
+		n.runCLI(oldDirectory, "bid", "check", n.submitBid(2).receiptPath, "--timeout", "2m")
 	}
 
 	var load errgroup.Group
@@ -69,7 +75,7 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	stopTrader := n.startTypeScriptTrader()
 	n.submitBid(2)
-	previousProofPath := n.exportProofs(*previousDirectory)
+	previousProofPath := n.exportProofs(oldDirectory)
 	n.logStep("stop %d keypers and %s", absentCount, laggingGateway.Name)
 	runConcurrently(append(slices.Clone(absentKeypers), laggingGateway), (*devnet.Node).Stop)
 
