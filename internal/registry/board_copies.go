@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/boardcopy"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -24,8 +22,6 @@ import (
 // The log has no board for a restored epoch. Each node stores the keypers' copy of it in a file instead, so that
 // one live registry node is still enough for keypers that have all lost their disks. The same holds for a long-term
 // key that the auction log needs, and whose board the registry's log has lost.
-
-const boardCopyTimeout = 10 * time.Second
 
 var boardCopyRetries = backoff.Policy{Min: idleInterval, Max: 10 * time.Second}
 
@@ -118,8 +114,7 @@ func (s *server) eraseBoardCopies(sharings *auction.Sharings) error {
 	return err
 }
 
-// copyBoard stores a copy that more keypers have than may lie, unless an intact one is stored. A registry
-// node cannot verify a copy: a dealer can sign other ciphertexts that leave the epoch's record unchanged.
+// copyBoard stores a copy that more keypers have than may lie, unless an intact one is stored.
 func (s *server) copyBoard(ctx context.Context, restored *peerpb.RegistryEpoch) error {
 	store, epoch := keystore.NewBoardStore(s.runtime.Data), network.Epoch(restored.GetEpoch())
 	if _, err := store.LoadBoard(epoch); err == nil {
@@ -129,56 +124,15 @@ func (s *server) copyBoard(ctx context.Context, restored *peerpb.RegistryEpoch) 
 	if err != nil {
 		return err
 	}
-	expected, holders, err := s.findBoardHolders(ctx, epoch, committee)
+	holders := boardcopy.FindHolders(ctx, s.runtime.Mesh, transport.KindBoardCopyHash, epoch, committee)
+	if len(committee.Keypers)-holders.DenialCount < holders.GetRequiredCount() {
+		return fmt.Errorf("epoch %d: %w", epoch, errBoardAbsent)
+	}
+	encoded, err := holders.FetchCanonical(ctx, s.runtime.Mesh, transport.KindBoardCopyFetch)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, boardCopyTimeout)
-	defer cancel()
-	fetch := boardcopy.NewFetch(s.runtime.Mesh, transport.KindBoardCopyFetch, epoch, len(committee.Keypers))
-	for result := range transport.CallHedged(ctx, holders, boardCopyTimeout/time.Duration(len(holders)+1), fetch) {
-		if encoded, hash, err := boardcopy.EncodeCanonical(result.Value); result.Err == nil && err == nil && hash == expected {
-			return store.SaveBoard(epoch, encoded)
-		}
-	}
-	return fmt.Errorf("epoch %d: none of %d keypers supplied the board with hash %s", epoch, len(holders), expected)
-}
-
-// findBoardHolders returns the hash of a board copy, and the keypers that have it. They are more than may lie.
-func (s *server) findBoardHolders(
-	ctx context.Context, epoch network.Epoch, committee *network.Roster,
-) (network.Hash, []network.Identity, error) {
-	request, err := proto.Marshal(&peerpb.BoardRequest{Epoch: uint64(epoch)})
-	if err != nil {
-		return network.Hash{}, nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, boardCopyTimeout)
-	defer cancel()
-	var keypers []network.Identity
-	for _, member := range committee.Keypers {
-		keypers = append(keypers, member.Identity)
-	}
-	fetchHash := func(ctx context.Context, peer network.Identity) ([]byte, error) {
-		return s.runtime.Mesh.Call(ctx, peer, transport.KindBoardCopyHash, request)
-	}
-	holders, requiredCount := map[network.Hash][]network.Identity{}, len(keypers)-committee.Threshold+1
-	denialCount := 0
-	for result := range transport.CallAll(ctx, keypers, fetchHash) {
-		if _, isDenial := errors.AsType[transport.RemoteError](result.Err); isDenial {
-			denialCount++
-		}
-		if result.Err != nil || len(result.Value) != len(network.Hash{}) {
-			continue
-		}
-		hash := network.Hash(result.Value)
-		if holders[hash] = append(holders[hash], result.Peer); len(holders[hash]) == requiredCount {
-			return hash, holders[hash], nil
-		}
-	}
-	if len(keypers)-denialCount < requiredCount {
-		return network.Hash{}, nil, fmt.Errorf("epoch %d: %w", epoch, errBoardAbsent)
-	}
-	return network.Hash{}, nil, fmt.Errorf("epoch %d: fewer than %d keypers have the same copy of the board", epoch, requiredCount)
+	return store.SaveBoard(epoch, encoded)
 }
 
 // readBoardCopy answers a request for entries if its epoch is restored.

@@ -24,7 +24,7 @@ import (
 
 // A registry that is recovered or restored imports the schedule again, but not the boards of its epochs. So each keyper
 // stores the entries from which it has derived a share, until that share is erased, and serves them to the other nodes.
-// They need no trust: the epoch's record proves the share that they yield.
+// The epoch's record proves the share that they yield, but not the other keypers' shares.
 
 const (
 	// boardSourceCount keypers are asked at once. With a third of them lying, 1 attempt in 27 fails.
@@ -37,9 +37,14 @@ var lostBoardRetries = backoff.Policy{Min: RetryDelay, Max: 10 * time.Second}
 
 func (w *worker) saveBoard(epoch network.Epoch, board *peerpb.BoardResponse) error {
 	encoded, err := proto.Marshal(board)
-	if err == nil {
-		err = w.store.SaveBoard(epoch, encoded)
+	if err != nil {
+		return err
 	}
+	return w.saveEncodedBoard(epoch, encoded)
+}
+
+func (w *worker) saveEncodedBoard(epoch network.Epoch, encoded []byte) error {
+	err := w.store.SaveBoard(epoch, encoded)
 	w.checkedErasure.Store(0)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errStorage, err)
@@ -167,10 +172,10 @@ func (w *worker) selectBoardSources(task Task) []network.Identity {
 	return append(selectConnected(task.Roster.Keypers, boardSourceCount), selectConnected(registries, 1)...)
 }
 
-// fetchBoardCopy stores the first board from sources that yields the share of the scheduled task, and that share.
+// fetchBoardCopy stores the share of the scheduled task from the first board of sources that yields it, and then a correct board.
 // task.Coverage applies if a response names none, as those from the registry's log do.
-func (w *worker) fetchBoardCopy(ctx context.Context, task Task, sources []network.Identity) error {
-	ctx, cancel := context.WithTimeout(ctx, boardFetchTimeout)
+func (w *worker) fetchBoardCopy(parent context.Context, task Task, sources []network.Identity) error {
+	ctx, cancel := context.WithTimeout(parent, boardFetchTimeout)
 	defer cancel()
 	fetch := boardcopy.NewFetch(w.config.Mesh, transport.KindBoardFetch, task.Epoch, len(task.Roster.Keypers))
 	coverage := task.Coverage
@@ -189,27 +194,61 @@ func (w *worker) fetchBoardCopy(ctx context.Context, task Task, sources []networ
 				return err
 			}
 			wakeup.Signal(w.wake) // A resharing may be waiting for this keyper's dealing.
-			return w.saveBoard(task.Epoch, board.fetched)
+			return w.saveCorrectBoard(parent, task, result.Peer, board.fetched)
 		}
 	}
 	return fmt.Errorf("epoch %d: none of %d nodes supplied a board that yields the share", task.Epoch, len(sources))
 }
 
-// runMissingBoards fetches the board of each share that was stored without one: by version
-// a8101f2, or before a crash between the two writes. It also replaces those that dropDamagedBoards has deleted.
-// Every share that this process saves gets its board at once, so nothing is left to do once the loaded ones have theirs.
-func (w *worker) runMissingBoards(ctx context.Context, epochs []network.Epoch) error {
-	for failureCount := 0; len(epochs) > 0 && wakeup.Sleep(ctx, lostBoardRetries.GetDelay(failureCount)); failureCount++ {
-		var remaining []network.Epoch
+// saveCorrectBoard stores fetched, which has yielded this keyper's share, or the copy that the other keypers have instead.
+// A lying source could otherwise replace one correct copy with each lost disk.
+func (w *worker) saveCorrectBoard(ctx context.Context, task Task, source network.Identity, fetched *peerpb.BoardResponse) error {
+	if _, isKeyper := task.Roster.FindMember(network.RoleKeyper, source); !isKeyper {
+		return w.saveBoard(task.Epoch, fetched)
+	}
+	holders := boardcopy.FindHolders(ctx, w.config.Mesh, transport.KindPeerBoardHash, task.Epoch, task.Roster)
+	_, hash, err := boardcopy.EncodeCanonical(fetched)
+	// If more keypers have lost their copies than may be faulty, this one is better than none.
+	if err == nil && (hash == holders.Hash || len(holders.Keypers) == 0 && holders.AnswerCount >= task.Roster.Threshold) {
+		return w.saveBoard(task.Epoch, fetched)
+	}
+	encoded, err := holders.FetchCanonical(ctx, w.config.Mesh, transport.KindBoardFetch)
+	if err != nil {
+		wakeup.Signal(w.boardMissing)
+		return err
+	}
+	return w.saveEncodedBoard(task.Epoch, encoded)
+}
+
+// listSharesWithoutBoard returns the epochs whose share is stored without a board: by version a8101f2, before a crash between
+// the two writes, or because no correct board was found then. It includes those whose board dropDamagedBoards has deleted.
+func (w *worker) listSharesWithoutBoard() ([]network.Epoch, error) {
+	shares, sharesErr := w.store.List()
+	boards, boardsErr := w.store.ListBoards()
+	return slices.DeleteFunc(shares, func(epoch network.Epoch) bool {
+		return slices.Contains(boards, epoch) || !readLedger(w, func(ledger *Ledger) bool { return ledger.coversEpoch(epoch) })
+	}), errors.Join(sharesErr, boardsErr)
+}
+
+// runMissingBoards fetches the boards of listSharesWithoutBoard, at the start and after each signal of boardMissing.
+func (w *worker) runMissingBoards(ctx context.Context) error {
+	for failureCount := 0; wakeup.Sleep(ctx, lostBoardRetries.GetDelay(failureCount)); {
+		epochs, err := w.listSharesWithoutBoard()
 		for _, epoch := range epochs {
-			if err := w.fetchMissingBoard(ctx, epoch); errors.Is(err, errStorage) {
-				return err
-			} else if err != nil {
-				w.config.Log.Debug("the board of a stored share is not copied yet", "error", err)
-				remaining = append(remaining, epoch)
-			}
+			err = errors.Join(err, w.fetchMissingBoard(ctx, epoch))
 		}
-		epochs = remaining
+		if errors.Is(err, errStorage) {
+			return err
+		} else if err != nil {
+			failureCount++
+			w.config.Log.Debug("the board of a stored share is not copied yet", "error", err)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-w.boardMissing:
+			failureCount = 0
+		}
 	}
 	return nil
 }

@@ -109,6 +109,7 @@ func New(config Config) (*Manager, error) {
 	config.Mesh.HandleCall(transport.KindBoardFetch, m.serveBoard)
 	config.Mesh.HandleCall(transport.KindBoardCopyFetch, m.serveBoard)
 	config.Mesh.HandleCall(transport.KindBoardCopyHash, m.serveBoardHash)
+	config.Mesh.HandleCall(transport.KindPeerBoardHash, m.serveBoardHash)
 	return m, nil
 }
 

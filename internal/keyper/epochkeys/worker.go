@@ -26,6 +26,8 @@ type worker struct {
 	// wake is signalled after the ledger has learnt something.
 	wake        chan struct{}
 	headChanged <-chan struct{}
+	// boardMissing is signalled after a share was stored without its board.
+	boardMissing chan struct{}
 
 	// checkedErasure is one more than the erased epoch at the last search for erasable boards, or 0 if another is due.
 	checkedErasure atomic.Uint64
@@ -37,17 +39,18 @@ type worker struct {
 
 // startWorker loads the shares of ledger and registers its tasks. finishPass, unless nil, runs after each pass over the boards.
 func startWorker(shared *services, name string, ledger *Ledger, finishPass func(context.Context) error) (*worker, error) {
-	w := &worker{services: shared, ledger: ledger, wake: make(chan struct{}, 1), headChanged: shared.registry.headChanges.Subscribe()}
+	w := &worker{
+		services: shared, ledger: ledger, wake: make(chan struct{}, 1), boardMissing: make(chan struct{}, 1),
+		headChanged: shared.registry.headChanges.Subscribe(),
+	}
 	shares, sharesErr := w.store.List()
 	shares = slices.DeleteFunc(shares, func(epoch network.Epoch) bool { return !ledger.coversEpoch(epoch) })
-	boards, boardsErr := w.store.ListBoards()
-	if err := errors.Join(sharesErr, boardsErr, w.loadShares(shares)); err != nil {
+	if err := errors.Join(sharesErr, w.loadShares(shares)); err != nil {
 		return nil, err
 	}
-	withoutBoard := slices.DeleteFunc(shares, func(epoch network.Epoch) bool { return slices.Contains(boards, epoch) })
 	changes := w.subscribers.Subscribe()
 	w.config.Go(name, func(ctx context.Context) error { return w.runPasses(ctx, finishPass) })
-	w.config.Go("missing boards of "+name, func(ctx context.Context) error { return w.runMissingBoards(ctx, withoutBoard) })
+	w.config.Go("missing boards of "+name, w.runMissingBoards)
 	w.config.Go("lost boards of "+name, func(ctx context.Context) error { return w.runLostBoards(ctx, changes) })
 	return w, nil
 }

@@ -154,6 +154,9 @@ const (
 	KindBoardCopyFetch
 )
 
+// KindPeerBoardHash is KindBoardCopyHash from another keyper.
+const KindPeerBoardHash Kind = 200
+
 // The keypers' records of the groups' founding.
 const (
 	KindRegistryFounding Kind = 58 + iota
@@ -262,6 +265,7 @@ var kindSpecs = [256]kindSpec{
 	KindReleasedLock:     {"released lock", Bulk, registries, 0, 5},
 	KindBoardCopyHash:    {"board copy hash", Bulk, registries, 64, 4},
 	KindBoardCopyFetch:   {"board copy fetch", Bulk, registries, 64, 4},
+	KindPeerBoardHash:    {"peer board hash", Bulk, keypers, 64, 6},
 
 	// Opening times, cutoffs and anchors.
 	KindClockRequest:     {"clock request", Live, anyRole, 0, 4},
