@@ -71,7 +71,7 @@ type AuctionOptions struct {
 	LatestRound network.Round
 	// IsCancellable lets the exchange end the auction so that nobody ever reads its bids.
 	IsCancellable bool
-	// IsFinalAtClose allows no postponement, halt or cancellation after the close.
+	// IsFinalAtClose allows no postponement, halt, resumption or cancellation after the close.
 	IsFinalAtClose bool
 }
 

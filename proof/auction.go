@@ -25,7 +25,8 @@ const (
 	AuctionLocked    = rules.StatusLocked
 )
 
-// AuctionPermissions are the changes that the exchange may make. A halted auction may always resume.
+// AuctionPermissions are the changes that the exchange may make.
+// After the close, a resumption needs Halt or Postpone, and with a new close the latter.
 type AuctionPermissions struct {
 	Postpone bool `json:"postpone"`
 	Halt     bool `json:"halt"`

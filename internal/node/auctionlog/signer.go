@@ -40,7 +40,7 @@ func newSigner(log *Log) *signer {
 
 // ServeVotes makes a keyper vote on records. It may be called only during setup.
 func ServeVotes(log *Log, key ed25519.PrivateKey) {
-	s, triggers := newSigner(log), log.follower.Subscribe()
+	s, triggers, upgrade := newSigner(log), log.follower.Subscribe(), newUpgradeWatcher(log)
 	log.host.Mesh.HandleCall(transport.KindAuctionSign, func(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
 		var triggered network.Round
 		waitForTrigger := func(ctx context.Context, record *auction.Certificate) error {
@@ -54,6 +54,7 @@ func ServeVotes(log *Log, key ed25519.PrivateKey) {
 		return s.signRecord(ctx, from, request, waitForTrigger, func(state *auction.State, last, record *auction.Certificate) (network.Signature, error) {
 			// signRecord syncs the record before the signature leaves it, and without the state's lock.
 			voter := auction.NewVoter(key, state, last, func(*auction.Certificate) error { return nil })
+			voter.LastLenientRound = upgrade.getLastLenientRound()
 			return voter.Vote(log.follower.GetChain(), record, triggered)
 		})
 	})

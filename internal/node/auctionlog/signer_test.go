@@ -282,3 +282,16 @@ func TestOnlyACurrentLeaderOrAMajorityWithoutAProbeRulesOutARecord(t *testing.T)
 	require.Same(t, leader, combineUnfinished(answers{{Term: 2}, leader}, 2))
 	require.EqualValues(t, 8, combineUnfinished(answers{unprobed, {Term: 3}, {HasNoProbe: true, HeadIndex: 6}}, 2).GetHeadIndex())
 }
+
+func TestKeyperEnforcesResumptionsOnceEveryRegistryNodeIsUpgraded(t *testing.T) {
+	n := startNetwork(t)
+	watcher, genesis := newUpgradeWatcher(n.nodes[0].log), n.source.Chain.Genesis
+	wait.Until(t, wait.NewCheck("the connections", func() bool { return watcher.getLastLenientRound() < math.MaxUint64 }))
+	require.LessOrEqual(t, watcher.getLastLenientRound(), genesis.GetDueRound(time.Now().Add(upgradeSlack)))
+
+	// The wire level of a registry node without a connection is unknown.
+	other := &testNode{testNetwork: &testNetwork{source: newSource(t)}}
+	other.source.ChangeRoster(3, other.source.Keypers, append(other.source.Registries, other.source.NewNode(network.RoleRegistry, 9)), other.source.Gateways)
+	unsure := newUpgradeWatcher(&Log{host: n.nodes[0].log.host, follower: other})
+	require.EqualValues(t, uint64(math.MaxUint64), unsure.getLastLenientRound())
+}

@@ -177,6 +177,21 @@ func (a *Auction) checkPermission(due network.Round, action Action) error {
 	return nil
 }
 
+// checkResumption refuses a resumption after the close that the terms do not show: it ends a halt, and with a new close it is a postponement.
+//
+// Releases up to wire level 5 have recorded such commands. So this rule binds drafts and votes, but not final records.
+func (a *Auction) checkResumption(due network.Round, command *Command) error {
+	switch closingRound, allowed := a.GetClosingRound(), a.Terms.AfterClose; {
+	case command.Action != ActionResume || due < closingRound || allowed&MayPostpone != 0:
+		return nil
+	case allowed&MayHalt == 0:
+		return fmt.Errorf("%w: they allow no resumption after the close at round %d, so the auction opens at round %d", ErrAgainstTerms, closingRound, a.Terms.LatestRound)
+	case command.ClosingRound != closingRound:
+		return fmt.Errorf("%w: they allow no new close after the close at round %d", ErrAgainstTerms, closingRound)
+	}
+	return nil
+}
+
 // setRounds applies a postponement or a resumption to a copy that nobody else holds yet.
 func (a *Auction) setRounds(genesis *network.Genesis, due network.Round, command *Command) error {
 	closingRound, interruptedRound := a.GetClosingRound(), due

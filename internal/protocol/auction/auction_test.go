@@ -32,10 +32,17 @@ func TestChanges(t *testing.T) {
 			{99, ActionPostpone, 110, 300, nil}, {110, ActionPostpone, 120, 300, ErrTooLate}, {289, ActionPostpone, 110, 400, nil},
 			{390, ActionPostpone, 110, 500, ErrTooLate},
 		}, []network.Round{100, 110, 400}},
-		"halt before the close": {MayHalt, 0, []step{
+		"halt before the close": {MayHalt, MayPostpone, []step{
 			{99, ActionHalt, 0, 0, nil}, {99, ActionHalt, 0, 0, ErrConflict}, {99, ActionResume, 100, 199, ErrAgainstTerms},
 			{500, ActionResume, 500, 600, ErrTooLate}, {500, ActionResume, 510, 510, ErrTooLate}, {500, ActionResume, 511, 511, nil},
 		}, []network.Round{100, 511, 511}},
+		"halt beyond a final close": {AllPermissions, 0, []step{
+			{50, ActionHalt, 0, 0, nil}, {99, ActionResume, 110, 300, nil}, {109, ActionHalt, 0, 0, nil},
+			{110, ActionResume, 120, 300, ErrAgainstTerms}, {110, ActionResume, 110, 300, ErrAgainstTerms},
+		}, []network.Round{100, 110, 1000}},
+		"halt beyond a close that cannot be postponed": {AllPermissions, MayHalt, []step{
+			{99, ActionHalt, 0, 0, nil}, {100, ActionResume, 120, 300, ErrAgainstTerms}, {100, ActionResume, 100, 300, nil},
+		}, []network.Round{100, 300}},
 		"halt after the close": {0, MayHalt, []step{
 			{99, ActionHalt, 0, 0, ErrAgainstTerms}, {100, ActionHalt, 0, 0, nil}, {150, ActionResume, 160, 300, ErrTooLate}, {150, ActionResume, 100, 300, nil},
 		}, []network.Round{100, 300}},
@@ -177,4 +184,28 @@ func BenchmarkReplay(b *testing.B) {
 			require.NoError(b, state.Apply(f.Chain, record))
 		}
 	}
+}
+
+func TestLateResumptionGetsNoVoteButAnEarlierReleasesRecordStaysValid(t *testing.T) {
+	f := newFixture(t)
+	create := f.newCreate("tender", 100, 200)
+	create.Terms.AfterClose = 0
+	require.NoError(t, f.commitCommand(1, create))
+	require.NoError(t, f.commitCommand(50, f.newChange("tender", ActionHalt, 0, 0)))
+	draft := f.newDraft(150)
+	draft.isRebuilt = true
+	require.NoError(t, draft.AddCommand(f.signCommand(f.newChange("tender", ActionResume, 160, 300), credential.Credential{Key: f.ExchangeKey})))
+
+	voter, signed := NewVoter(f.Keypers[0].Key, &f.state, nil, func(*Certificate) error { return nil }), f.signRecord(draft.GetRecord())
+	voter.LastLenientRound = 149
+	_, err := voter.Vote(f.Chain, signed, 150)
+	require.ErrorIs(t, err, ErrAgainstTerms)
+	voter.LastLenientRound = 150
+	_, err = voter.Vote(f.Chain, signed, 150)
+	require.NoError(t, err)
+
+	f.commitDraft(draft)
+	f.commitLocks(290)
+	require.Equal(t, []network.Round{100, 160}, f.state.GetLock(1).ClosingRounds)
+	f.requireValidHistory("tender")
 }

@@ -48,7 +48,7 @@ func (a Action) String() string {
 	return [...]string{"create", "postpone", "halt", "resume", "cancel"}[a-ActionCreate]
 }
 
-// Permissions is a set of changes. A halted auction may always resume.
+// Permissions is a set of changes. After the close, a resumption needs MayHalt or MayPostpone, and with a new close the latter.
 type Permissions uint8
 
 // The permissions. The values are part of the encoding.

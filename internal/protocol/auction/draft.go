@@ -1,6 +1,7 @@
 package auction
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +47,9 @@ type Draft struct {
 	state  *State
 	chain  *network.Chain
 	record Record
+	// isRebuilt marks the copy of an existing record. It takes what checkResumption refuses, and keeps that refusal in resumptionError.
+	isRebuilt       bool
+	resumptionError error
 
 	// The remaining fields hold the differences from state.
 	keyring keyring
@@ -154,6 +158,11 @@ func (d *Draft) AddCommand(command SignedCommand) error {
 	}
 	if err == nil && command.Action != ActionHalt {
 		err = d.checkEventCounts(current, next)
+	}
+	if err == nil && current != nil {
+		if err = current.checkResumption(d.record.Round, &command.Command); d.isRebuilt {
+			d.resumptionError, err = cmp.Or(d.resumptionError, err), nil
+		}
 	}
 	if err != nil {
 		return command.wrapError(err)

@@ -108,6 +108,9 @@ func (s *State) rebuildDraft(chain *network.Chain, record *Record) (*Draft, erro
 		return nil, fmt.Errorf("%w: it does not follow record %d with hash %s", ErrConflict, s.head.Index, s.hash)
 	}
 	draft, err := s.NewDraft(chain, record.RosterVersion, record.Round)
+	if err == nil {
+		draft.isRebuilt = true
+	}
 	for i := 0; err == nil && i < len(record.Operations); i++ {
 		err = draft.addOperation(record.Operations[i])
 	}

@@ -16,6 +16,10 @@ var ErrAlreadyVoted = errors.New("already voted for another record")
 //
 // It only reads its State. So a final record overrides a conflicting vote: State.Apply takes it, and voting goes on at the next index.
 type Voter struct {
+	// LastLenientRound is the last round whose record an earlier release may have drafted, with a resumption that checkResumption refuses.
+	// Such a record gets the vote, because the registry signs no other for its index, and the log would stop for good.
+	LastLenientRound network.Round
+
 	key   ed25519.PrivateKey
 	state *State
 	voted *Certificate
@@ -25,7 +29,7 @@ type Voter struct {
 // NewVoter returns the voter of the keyper that has key. save must sync its argument, and every
 // final record before it. voted is the last value that save has synced, or nil.
 func NewVoter(key ed25519.PrivateKey, state *State, voted *Certificate, save func(*Certificate) error) *Voter {
-	return &Voter{key, state, voted, save}
+	return &Voter{key: key, state: state, voted: voted, save: save}
 }
 
 // Vote signs a record that the registry has signed. chain ends with the keyper's latest
@@ -77,5 +81,9 @@ func (v *Voter) checkRecord(chain *network.Chain, signed *Certificate, triggered
 	if err := signed.VerifySigned(chain); err != nil {
 		return err
 	}
-	return v.state.Check(chain, &signed.Record)
+	draft, err := v.state.rebuildDraft(chain, &signed.Record)
+	if err == nil && signed.Round > v.LastLenientRound {
+		err = draft.resumptionError
+	}
+	return signed.wrapError(err)
 }
