@@ -1,12 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,7 +24,7 @@ import (
 )
 
 const (
-	// Within closingLead of a known close, a bid is sealed only to a version that is at most maxAuctionAge old.
+	// Within closingLead of the earliest possible cutoff of a known close, a bid is sealed only to a version that is at most maxAuctionAge old.
 	// Otherwise it could miss that close although the auction has been postponed.
 	closingLead   = 10 * time.Second
 	maxAuctionAge = 500 * time.Millisecond
@@ -59,6 +62,8 @@ func (a *Auction) getScope() bidScope { return bidScope{a.client, a.Auction} }
 type auctionCache struct {
 	mutex    sync.Mutex
 	auctions map[uint64]cachedAuction
+	// cutoffMargin is the time.Duration of the last answer.
+	cutoffMargin atomic.Int64
 }
 
 type cachedAuction struct {
@@ -102,6 +107,7 @@ func (c *Client) fetchAuction(ctx context.Context, plan callPlan, request *tuval
 		if err != nil {
 			return nil, err
 		}
+		c.auctions.cutoffMargin.Store(int64(time.Duration(response.Msg.GetCutoffMarginMs()) * time.Millisecond))
 		found, err := c.verifyAuction(ctx, gateway, request.GetName(), response.Msg, known)
 		if err == nil && found.IsPending() && found.Version <= request.GetKnownVersion() {
 			return nil, markInvalid(fmt.Errorf("the answer has version %d, expected a later one", found.Version))
@@ -119,7 +125,10 @@ func (c *Client) fetchAuction(ctx context.Context, plan callPlan, request *tuval
 func (c *Client) verifyAuction(ctx context.Context, gateway *endpoint, name string, answer *tuvalov1.GetAuctionResponse, known *Auction) (*Auction, error) {
 	found := &Auction{IncompleteClosingRounds: readIncompleteRounds(answer.GetAuction()), IsUndecided: answer.GetUndecided(), client: c}
 	err := c.verifyAnswer(ctx, gateway, func(chain *network.Chain) (err error) {
-		if found.Auction, err = proof.VerifyAuction(chain, name, answer.GetExcerpts()); err != nil {
+		// Each bid of a halted or closed auction fetches the same records.
+		if known != nil && slices.EqualFunc(known.Records, answer.GetExcerpts(), func(a proof.HexBytes, b []byte) bool { return bytes.Equal(a, b) }) {
+			found.Auction = known.Auction
+		} else if found.Auction, err = proof.VerifyAuction(chain, name, answer.GetExcerpts()); err != nil {
 			return err
 		}
 		return c.auctions.addAuction(found, known)
@@ -240,17 +249,18 @@ func (a *Auction) WaitProof(ctx context.Context) (*Auction, error) {
 	return &Auction{Auction: opened, IncompleteClosingRounds: locked.IncompleteClosingRounds, client: c}, nil
 }
 
-// FindClosingRound returns the closing round for a new bid. It asks a gateway only if the newest known version is about to close or takes no bids.
+// FindClosingRound returns the closing round for a new bid. It asks a gateway if the newest known version is about to close,
+// and at each call if that version is halted or past its cutoff.
 // It fails with a *RefusalError if the auction is halted or cancelled. The round has passed if the auction has closed.
 func (a *Auction) FindClosingRound(ctx context.Context) (_ network.Round, err error) {
 	c := a.client
 	current, age := c.auctions.getAuction(a.Number)
-	isStale := current == nil || current.Identity != a.Identity
-	if !isStale && current.IsPending() && age > maxAuctionAge {
-		isStale = current.Status == proof.AuctionHalted || c.triggers.estimateTimeUntilDue(c.genesis, current.GetClosingRound()) < closingLead
+	isUnknown := current == nil || current.Identity != a.Identity
+	if isUnknown {
+		current = a
 	}
-	if isStale {
-		if current, err = c.fetchAuction(ctx, callPlan{}, &tuvalov1.GetAuctionRequest{Name: a.Name, SkipUndecidedCheck: true}, a); err != nil {
+	if isUnknown || current.isStale(age) {
+		if current, err = c.fetchAuction(ctx, callPlan{}, &tuvalov1.GetAuctionRequest{Name: a.Name, SkipUndecidedCheck: true}, current); err != nil {
 			return 0, err
 		}
 	}
@@ -263,6 +273,20 @@ func (a *Auction) FindClosingRound(ctx context.Context) (_ network.Round, err er
 		return 0, &RefusalError{Reason: ErrAuctionCancelled, Message: fmt.Sprintf("%q takes no bid", a.Name)}
 	}
 	return current.GetClosingRound(), nil
+}
+
+// isStale reports whether a bid needs a later answer than this version, which was received age ago.
+func (a *Auction) isStale(age time.Duration) bool {
+	c := a.client
+	untilDue := c.triggers.estimateTimeUntilDue(c.genesis, a.GetClosingRound())
+	switch {
+	case !a.IsPending():
+		return false
+	case a.IsHalted() || untilDue <= max(time.Duration(c.auctions.cutoffMargin.Load()), c.triggers.sendMargin):
+		return true // The bid would be refused, although a resumption or a postponement may have been acknowledged since.
+	}
+	// The margin may have been raised since the last answer.
+	return age > maxAuctionAge && untilDue < max(network.MaxCutoffMargin, c.triggers.sendMargin)+closingLead
 }
 
 // Seal is Client.Seal for the auction's current closing round. Pass the result to Client.Submit. The bid stays valid through every postponement.

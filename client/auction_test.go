@@ -39,6 +39,7 @@ type mockAuctions struct {
 	// answerCommand, if set, replaces SubmitAuctionCommand.
 	answerCommand func(context.Context) *tuvalov1.AuctionRefusal
 	isUndecided   bool
+	cutoffMargin  time.Duration
 }
 
 // startMockAuctions has the auctions "bridge" and "tunnel". Both close at round 1,000 and open at round 1,100, which have passed.
@@ -86,7 +87,9 @@ func (m *mockAuctions) GetAuction(_ context.Context, request *connect.Request[tu
 ) (*connect.Response[tuvalov1.GetAuctionResponse], error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return connect.NewResponse(&tuvalov1.GetAuctionResponse{Excerpts: m.takeAnswer(request.Msg.GetName()), Undecided: m.isUndecided}), nil
+	return connect.NewResponse(&tuvalov1.GetAuctionResponse{
+		Excerpts: m.takeAnswer(request.Msg.GetName()), Undecided: m.isUndecided, CutoffMarginMs: uint32(m.cutoffMargin.Milliseconds()),
+	}), nil
 }
 
 func (m *mockAuctions) SubmitAuctionCommand(ctx context.Context, request *connect.Request[tuvalov1.SubmitAuctionCommandRequest],
@@ -249,4 +252,42 @@ func TestRepeatedHaltIsNotAcknowledgedWhileALaterCommandIsUndecided(t *testing.T
 	m.updateLog(func() { m.isUndecided = false })
 	_, err = m.exchange.HaltAuction(t.Context(), "bridge")
 	require.NoError(t, err)
+}
+
+// createAuction returns an auction that closes after delay by the local clock.
+func (m *mockAuctions) createAuction(t *testing.T, delay time.Duration) *client.Auction {
+	now, closingRound := m.Genesis.GetDueRound(time.Now()), m.Genesis.GetDueRound(time.Now().Add(delay))
+	m.updateLog(func() { m.log.CommitCommands(now, m.log.NewCreate("tender", closingRound, closingRound+100)) })
+	tender, err := m.client.GetAuction(t.Context(), "tender")
+	require.NoError(t, err)
+	return tender
+}
+
+func (m *mockAuctions) changeTender(action auction.Action, closingRound, openingRound network.Round) {
+	m.updateLog(func() {
+		m.log.CommitCommands(m.log.State.GetRound(), m.log.NewChange("tender", action, closingRound, openingRound))
+	})
+}
+
+func TestNoBidIsRefusedAsHaltedAfterTheResumption(t *testing.T) {
+	m := startMockAuctions(t)
+	tender := m.createAuction(t, time.Hour)
+	m.changeTender(auction.ActionHalt, 0, 0)
+	_, err := tender.WaitChange(t.Context())
+	require.NoError(t, err)
+	_, err = tender.FindClosingRound(t.Context())
+	require.ErrorIs(t, err, client.ErrAuctionHalted)
+	m.changeTender(auction.ActionResume, tender.GetClosingRound(), tender.OpeningRound)
+	_, err = tender.FindClosingRound(t.Context())
+	require.NoError(t, err)
+}
+
+func TestSealingFollowsAPostponementAtOnceAfterTheKnownCutoff(t *testing.T) {
+	m := startMockAuctions(t)
+	m.updateLog(func() { m.cutoffMargin = network.MaxCutoffMargin })
+	tender := m.createAuction(t, network.MaxCutoffMargin-time.Second)
+	m.changeTender(auction.ActionPostpone, tender.GetClosingRound()+500, tender.OpeningRound+500)
+	closingRound, err := tender.FindClosingRound(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, tender.GetClosingRound()+500, closingRound)
 }

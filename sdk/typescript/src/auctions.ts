@@ -21,6 +21,9 @@ export class AuctionCache {
   /** The latest verified state of each auction, by name. Callers get copies. */
   readonly #states = new Map<string, Auction>();
 
+  /** That of the last answer. */
+  cutoffMarginMs = 0;
+
   constructor(private readonly nodes: NodePool) {}
 
   /** Waits until the auction's version is above `knownVersion`, or the auction has ended. It never returns an older state than before. */
@@ -29,13 +32,14 @@ export class AuctionCache {
     const plan = knownVersion > 0 ? { hedgesSingly: true, extraHedgeDelayMs: 2000 } : {};
     return this.nodes.call(scope, { roles: ["gateways"], ...plan }, async (gateway, signal) => {
       const minimumCount = countSteps(this.#states.get(name));
-      const { excerpts, auction: summary, undecided } = await gateway.auctions.getAuction({ name, knownVersion: BigInt(knownVersion) }, { signal });
+      const { excerpts, auction: summary, undecided, cutoffMarginMs } = await gateway.auctions.getAuction({ name, knownVersion: BigInt(knownVersion) }, { signal });
       const state = await this.nodes.verifyAnswer(gateway, signal, () => verifyHistory(this.nodes.chain, name, excerpts));
       if (countSteps(state) < minimumCount || (isPending(state) && state.version <= knownVersion)) {
         throw new VerificationError(`the gateway has an outdated state of auction "${name}"`);
       }
       if (countSteps(state) > countSteps(this.#states.get(name))) this.#states.set(name, structuredClone(state));
       if (this.#states.size > MAX_CACHED_AUCTIONS) this.#states.delete(this.#states.keys().next().value ?? "");
+      this.cutoffMarginMs = cutoffMarginMs;
       return { ...state, undecided, incompleteClosingRounds: summary?.incompleteClosingRounds.map(Number) ?? [] };
     }).catch((error: unknown) => {
       throw hasCode(error, Code.NotFound) ? new RefusalError("unknown_auction", error.rawMessage) : error;

@@ -247,23 +247,31 @@ export class Client {
   }
 
   /**
-   * Encrypts `payload` to a result of `getAuction`, for its last closing round. Nobody can read it before the earliest round of its terms.
-   * If a postponement has followed and `submit` is `too_late`, seal again for the new state, with the first bid's `id`.
+   * Encrypts `payload` to a result of `getAuction`, for its last closing round or, after that round's cutoff, for the current one. Nobody can read it
+   * before the earliest round of its terms. If a postponement has followed and `submit` is `too_late`, seal again with the first bid's `id`.
    */
   async sealAuctionBid(trader: TraderKey, auction: Auction, payload: Payload, options?: CallOptions & { id?: string }): Promise<SealedBid> {
     const plaintext = padPayload(payload);
     if (typeof auction?.name !== "string") throw new TypeError("auction is not a result of getAuction");
-    const round = this.#genesis.checkRound(auction.closingRounds.at(-1) ?? 0);
+    const knownRound = this.#genesis.checkRound(auction.closingRounds.at(-1) ?? 0);
     const verified = await this.#run(options, (scope) => this.#auctions.getByName(scope, auction.name));
     // The caller may have stored and edited its copy, and the bid must have the terms that the trader has seen.
     if (verified.identity !== auction.identity || JSON.stringify(verified.terms) !== JSON.stringify(auction.terms)) {
       throw new VerificationError(`auction "${auction.name}" of this market has another identity or other terms`);
     }
+    const round = await this.#findClosingRound(auction.name, knownRound, options);
     const source = getAuctionKeySource(verified);
     const encapsulator = this.#auctionEncapsulators.get(verified) ?? new Encapsulator(source.publicKey, source.epochHash);
     this.#auctionEncapsulators.set(verified, encapsulator);
     const sealPlaintext = await createSealFunction(this.#nodes.chain.selectAuction(verified), source, round, trader, encapsulator.encapsulate());
     return (await this.#markIfDue(sealPlaintext, round, options))(plaintext, options?.id);
+  }
+
+  /** Asks a gateway only if a bid would miss `knownRound`, because a postponement may have been acknowledged since. */
+  async #findClosingRound(name: string, knownRound: number, options: CallOptions | undefined): Promise<number> {
+    const marginMs = Math.max(this.#auctions.cutoffMarginMs, this.#submitter.sendMarginMs);
+    if (Date.now() + marginMs < this.#genesis.getTriggerTimeMs(knownRound) && !this.#triggers.isDueNow(knownRound, marginMs)) return knownRound;
+    return (await this.getAuction(name, options)).closingRounds.at(-1) ?? knownRound;
   }
 
   /**

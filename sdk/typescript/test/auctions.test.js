@@ -61,3 +61,15 @@ test("a trader bids through a postponement, and a cancelled auction takes no bid
   const opened = (await runAuction("open tender")).stdout.trim().split("\n").map((line) => JSON.parse(line).bid_id);
   assert.deepEqual(opened, bids.map(({ id }) => id));
 });
+
+test("a state whose close has passed its cutoff seals for the postponed close", async (t) => {
+  const devnet = await startDevnet({ gatewayCount: 1 });
+  t.after(() => devnet.stop());
+  // With this margin, no bid is sent for the first close.
+  const [client, trader] = [new Client(devnet.networkFile, { sendMarginMs: 60_000 }), await TraderKey.fromPem(devnet.traderPem)];
+  await devnet.runAsExchange("auction", "create", "tender", "--close", "+55", "--latest", "+3000");
+  const created = await client.getAuction("tender", OPTIONS);
+  await devnet.runAsExchange("auction", "postpone", "tender", "--close", "+2000");
+  const receipt = await client.submit(await client.sealAuctionBid(trader, created, "1250", OPTIONS), OPTIONS);
+  assert.ok(receipt.round > created.closingRounds[0]);
+});
