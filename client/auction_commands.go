@@ -92,13 +92,7 @@ func (o AuctionOptions) getTerms() auction.Terms {
 // deadline of ctx, or for a minute. From then on GetAuction shows its outcome, or sets IsUndecided.
 // Repeating the latest command of an auction, or its creation, returns the auction and changes nothing.
 func (e *Exchange) CreateAuction(ctx context.Context, name string, options AuctionOptions) (*Auction, error) {
-	terms := options.getTerms()
-	command := auction.Command{
-		Definition: auction.Definition{MarketID: e.client.GetChain().MarketID, Name: name, Terms: terms},
-		Version:    1, Action: auction.ActionCreate, ClosingRound: options.ClosingRound, OpeningRound: terms.EarliestRound,
-	}
-	// A malformed command must not start the network's first DKG.
-	_, err := command.Sign(e.client.GetChain().ID, e.holder)
+	command, err := e.buildCreation(name, options)
 	if err != nil {
 		return nil, err
 	}
@@ -107,11 +101,29 @@ func (e *Exchange) CreateAuction(ctx context.Context, name string, options Aucti
 	}
 	created, err := e.submitCommand(ctx, command)
 	if errors.Is(err, ErrAuctionConflict) {
-		if existing, _ := e.client.GetAuction(ctx, name); existing != nil && existing.getDefinition().Terms == terms && isChangeOf(existing.Changes[0], command) {
+		if existing, _ := e.client.GetAuction(ctx, name); existing != nil && existing.getDefinition().Terms == command.Terms && isChangeOf(existing.Changes[0], command) {
 			return existing, nil
 		}
 	}
 	return created, err
+}
+
+// CheckAuction returns the error of CreateAuction for a malformed name or schedule, without a call.
+// Use it before PrepareAuctions: once a network has a long-term key, each change of its committee needs a handover.
+func (e *Exchange) CheckAuction(name string, options AuctionOptions) error {
+	_, err := e.buildCreation(name, options)
+	return err
+}
+
+// buildCreation returns a well-formed command without its key.
+func (e *Exchange) buildCreation(name string, options AuctionOptions) (auction.Command, error) {
+	terms := options.getTerms()
+	command := auction.Command{
+		Definition: auction.Definition{MarketID: e.client.GetChain().MarketID, Name: name, Terms: terms},
+		Version:    1, Action: auction.ActionCreate, ClosingRound: options.ClosingRound, OpeningRound: terms.EarliestRound,
+	}
+	_, err := command.Sign(e.client.GetChain().ID, e.holder)
+	return command, err
 }
 
 // PrepareAuctions returns once the network has a long-term key, for whose DKG its first CreateAuction would otherwise wait.

@@ -132,6 +132,8 @@ func TestFirstAuctionNamesWhyItHasNoKey(t *testing.T) {
 	// The registry reads the empty log from the keypers once. After that, only the DKG needs them.
 	d.runCommand("auction list %s", networkFlags)
 	keypers[0].Kill()
+	// A malformed creation does not ask for the key.
+	d.requireFailure("the name must match", "auction create a/b --close +1000 --key exchange.key --network network.json --timeout 20s")
 	// The timeout is below that of one attempt of the SDK. A slow machine can need more than one run.
 	wait.Until(t, wait.NewCheck("the cause", func() bool {
 		_, err := d.tryCommand("", "auction create tender --close +1000 --key exchange.key --network network.json --timeout 8s")

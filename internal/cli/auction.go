@@ -89,15 +89,24 @@ func newAuctionCreateCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.IsFinalAtClose, "final-at-close", false, "allow no change after the close")
 	requireFlags(command, "close")
 	return attachAuctionChange(command, creationTimeout, func(s *session, exchange *client.Exchange, name string) (*client.Auction, error) {
-		// The first key must exist before +N is counted.
+		resolveOptions := func() error {
+			rounds, err := s.resolveTimeFlags("close", "open", "latest")
+			if err != nil {
+				return err
+			}
+			options.ClosingRound, options.OpeningRound, options.LatestRound = rounds[0], rounds[1], rounds[2]
+			return exchange.CheckAuction(name, options)
+		}
+		// A malformed command must not make the network's first key, and that key must exist before +N is counted for good.
+		if err := resolveOptions(); err != nil {
+			return nil, err
+		}
 		if err := exchange.PrepareAuctions(s.ctx); err != nil {
 			return nil, err
 		}
-		rounds, err := s.resolveTimeFlags("close", "open", "latest")
-		if err != nil {
+		if err := resolveOptions(); err != nil {
 			return nil, err
 		}
-		options.ClosingRound, options.OpeningRound, options.LatestRound = rounds[0], rounds[1], rounds[2]
 		return exchange.CreateAuction(s.ctx, name, options)
 	})
 }
