@@ -47,6 +47,7 @@ func (e *Exchange) ListConsumers(ctx context.Context) ([]Consumer, error) {
 }
 
 // AddConsumer registers name at the round first or, if that is 0, at the oldest retained one. A consumer that exists keeps its position and its owner.
+// A new one needs ScopeAddConsumers.
 func (e *Exchange) AddConsumer(ctx context.Context, name string, first network.Round) (Consumer, error) {
 	if err := network.CheckNewConsumerName(name); err != nil {
 		return Consumer{}, err
@@ -61,7 +62,9 @@ func (e *Exchange) AddConsumer(ctx context.Context, name string, first network.R
 		if startsWithOldest {
 			first = max(progress.FirstScheduledRound, network.Round(list.GetExpiredRound()+1))
 		}
-		switch {
+		switch scopeErr := e.holder.CheckScope(ScopeAddConsumers); {
+		case scopeErr != nil:
+			err = scopeErr
 		case startsWithOldest && progress.FirstScheduledRound == 0:
 			err = errors.New("the network has not scheduled a round yet")
 		case uint64(first) <= list.GetExpiredRound():

@@ -33,6 +33,8 @@ const (
 	ScopeManageTraders     = credential.ScopeManageTraders
 	ScopeRevokeCredentials = credential.ScopeRevokeCredentials
 	ScopeManageAuctions    = credential.ScopeManageAuctions
+	ScopeAddConsumers      = credential.ScopeAddConsumers
+	ScopeWriteArchive      = credential.ScopeWriteArchive
 )
 
 const credentialBlockType = "TUVALO CREDENTIAL"

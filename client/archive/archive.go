@@ -41,16 +41,20 @@ type Options struct {
 	// Through is the round that the archive must have reached for a Range without an End. The default is the one that was due
 	// the time of two files ago, and at least 10 minutes.
 	Through network.Round
+	// Signers, if any, are the names or IDs of the only credentials that may have signed the archive. The root key's name is "root".
+	// These need only client.ScopeReadBids, and one that is given by its ID may also sign rounds after its expiry.
+	Signers []string
 }
 
 // Archive is the files that a store had when it was opened. It is safe for concurrent use, and contacts nothing but the store.
 type Archive struct {
-	store      Store
-	chain      *network.Chain
-	identities []age.Identity
-	signers    *signerChecker
-	origin     origin
-	fileCount  uint64
+	store         Store
+	chain         *network.Chain
+	identities    []age.Identity
+	signers       *signerChecker
+	pinnedSigners []string
+	origin        origin
+	fileCount     uint64
 	// last describes file fileCount-1, and lastHash is the hash of its first line. Both are zero without a file.
 	last     File
 	lastHash network.Hash
@@ -64,7 +68,7 @@ type Archive struct {
 
 // Open checks the head and the last file of the archive of the market that chain selects.
 func Open(ctx context.Context, store Store, chain *network.Chain, options Options) (*Archive, error) {
-	a := &Archive{store: store, chain: chain, identities: options.Identities, through: options.Through}
+	a := &Archive{store: store, chain: chain, identities: options.Identities, through: options.Through, pinnedSigners: options.Signers}
 	data, _, err := store.ReadRange(ctx, headName, 0, maxHeadSize)
 	switch {
 	case options.IgnoresHead || errors.Is(err, fs.ErrNotExist):
@@ -101,14 +105,14 @@ func (a *Archive) loadHead(ctx context.Context, data []byte) error {
 	}
 	if err == nil {
 		a.origin, a.isEncrypted, a.fileDuration = stated.origin, stated.IsEncrypted, stated.FileDuration
-		err = a.signers.checkSigner(line)
+		err = a.signers.checkSigner(line, 0)
 	}
 	if errors.Is(err, credential.ErrUnknownIssuer) && stated.FileCount > 0 {
 		// Earlier versions could write a head without the rosters.
 		if rosterErr := a.loadRostersOfFile(ctx, stated.FileCount-1); rosterErr != nil {
 			return fmt.Errorf("%s: %w; read the rosters of %w", headName, err, rosterErr)
 		}
-		err = a.signers.checkSigner(line)
+		err = a.signers.checkSigner(line, 0)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", headName, err)
@@ -134,13 +138,13 @@ func (a *Archive) extendChain(changes []network.RosterChange) error {
 			a.chain = extended
 		}
 	}
-	a.signers = newSignerChecker(a.chain)
+	a.signers = newSignerChecker(a.chain, a.pinnedSigners)
 	return nil
 }
 
 // loadRostersOfFile takes the rosters from the evidence of a file's last round. Each proves itself, whoever has signed the file.
 func (a *Archive) loadRostersOfFile(ctx context.Context, sequence uint64) (err error) {
-	file, err := a.openFileSignedBy(ctx, sequence, func(signedLine) error { return nil })
+	file, err := a.openFileSignedBy(ctx, sequence, func(signedLine, network.Round) error { return nil })
 	if err != nil {
 		return err
 	}
@@ -177,7 +181,7 @@ func (a *Archive) loadWithoutHead(ctx context.Context, isAllowed bool) error {
 	case !isAllowed:
 		return ErrNoHead
 	}
-	a.signers = newSignerChecker(a.chain)
+	a.signers = newSignerChecker(a.chain, a.pinnedSigners)
 	return a.loadLastFile(ctx, slices.Max(sequences))
 }
 

@@ -208,14 +208,15 @@ func TestOnlyTheExchangeSignsAnArchive(t *testing.T) {
 	stolen.Key = stranger
 	for _, credential := range []client.Credential{
 		{Key: stranger}, stolen,
-		requireValue(client.IssueCredential(f.Genesis, stranger, "other", time.Hour, client.ScopeReadBids)),
+		requireValue(client.IssueCredential(f.Genesis, stranger, "other", time.Hour, client.ScopeReadBids, client.ScopeWriteArchive)),
+		requireValue(client.IssueCredential(f.Genesis, f.ExchangeKey, "reports", time.Hour, client.ScopeReadBids, client.ScopeAddConsumers)),
 		requireValue(client.IssueCredential(f.Genesis, f.ExchangeKey, "other", time.Hour, client.ScopeManageTraders)),
 	} {
 		store := f.store.cloneStore()
 		options := f.options
 		options.GetCredential = func() client.Credential { return credential }
 		_, err := Create(t.Context(), store, startRound, options)
-		require.ErrorContains(t, err, "cannot sign")
+		require.ErrorContains(t, err, "the writer's key")
 		f.writeArchive(store, entries...)
 		var stated head
 		requireValue(parseLine(headDomain, store.objects[headName], &stated))

@@ -60,7 +60,7 @@ func (a *Archive) openFile(ctx context.Context, sequence uint64) (*storedFile, e
 	return a.openFileSignedBy(ctx, sequence, a.signers.checkSigner)
 }
 
-func (a *Archive) openFileSignedBy(ctx context.Context, sequence uint64, checkSigner func(signedLine) error) (_ *storedFile, err error) {
+func (a *Archive) openFileSignedBy(ctx context.Context, sequence uint64, checkSigner func(signedLine, network.Round) error) (_ *storedFile, err error) {
 	defer annotateError(&err, sequence)
 	reader := &objectReader{readRange: func(offset, size int64) ([]byte, int64, error) {
 		return a.store.ReadRange(ctx, formatFileName(sequence), offset, size)
@@ -91,7 +91,7 @@ func (a *Archive) openFileSignedBy(ctx context.Context, sequence uint64, checkSi
 	if err := file.checkSupported(a.chain); err != nil {
 		return nil, err
 	}
-	return file, checkSigner(line)
+	return file, checkSigner(line, file.LastRound)
 }
 
 func annotateError(err *error, sequence uint64) {

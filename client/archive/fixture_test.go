@@ -98,9 +98,9 @@ func requireValue[T any](value T, err error) T {
 }
 
 func newFixture(t testing.TB, isEncrypted bool) *fixture {
-	f := &fixture{Network: networktest.New(t, networktest.Options{}), t: t, identity: requireValue(age.GenerateHybridIdentity())}
+	f := &fixture{Network: networktest.New(t, networktest.Options{GenesisTime: time.Now()}), t: t, identity: requireValue(age.GenerateHybridIdentity())}
 	f.store = (&memoryStore{objects: map[string][]byte{}}).cloneStore()
-	credential := requireValue(client.IssueCredential(f.Genesis, f.ExchangeKey, "archiver", time.Hour, client.ScopeReadBids))
+	credential := requireValue(client.IssueCredential(f.Genesis, f.ExchangeKey, "archiver", 24*time.Hour, client.ScopeReadBids, client.ScopeWriteArchive))
 	f.options = WriterOptions{
 		GetCredential: func() client.Credential { return credential }, GetChain: func() *network.Chain { return f.Chain },
 		FileDuration: 2 * f.Genesis.GetPeriod(), fanOut: 2,

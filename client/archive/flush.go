@@ -30,7 +30,7 @@ func (w *Writer) Flush(ctx context.Context) (err error) {
 		// The summaries need the earlier files, and a renewed credential may need a roster that GetChain does not have yet.
 		var signer client.Credential
 		err = w.repeatAttempt(ctx, func() (err error) {
-			signer, err = w.getSigner()
+			signer, err = w.getSigner(w.builder.manifest.LastRound)
 			return errors.Join(err, w.checkLastFile(ctx))
 		})
 		if err == nil {

@@ -5,13 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -160,39 +157,4 @@ func parseLine(domain string, data []byte, statement any) (line signedLine, _ er
 		return line, errors.New("its first line was altered: the signature does not match")
 	}
 	return line, json.Unmarshal(line.Statement, statement)
-}
-
-// signerChecker accepts each root key that the exchange has had, and their credentials that may read bids, also after their expiry.
-type signerChecker struct {
-	marketID network.Hash
-	roots    []network.Identity
-	// grants maps each verified grant to its holder.
-	grants sync.Map
-}
-
-func newSignerChecker(chain *network.Chain) *signerChecker {
-	checker := &signerChecker{marketID: chain.MarketID, roots: []network.Identity{chain.Genesis.Exchange}}
-	for _, change := range chain.GetChangesAfter(0) {
-		if root := change.Roster.Exchange; root != (network.Identity{}) {
-			checker.roots = append(checker.roots, root)
-		}
-	}
-	return checker
-}
-
-func (c *signerChecker) checkSigner(line signedLine) error {
-	if holder, _ := c.grants.Load(line.Grant); holder == line.Signer || (line.Grant == "" && slices.Contains(c.roots, line.Signer)) {
-		return nil
-	}
-	if line.Grant == "" {
-		return fmt.Errorf("signer %s is %w", line.Signer, credential.ErrUnknownIssuer)
-	}
-	grant, err := credential.VerifyPastGrant(line.Grant, c.roots, c.marketID)
-	if err != nil {
-		return err
-	} else if network.Identity(grant.ID) == line.Signer && grant.Allows(client.ScopeReadBids) {
-		c.grants.Store(line.Grant, line.Signer)
-		return nil
-	}
-	return fmt.Errorf("signer %s is neither a root key of the exchange nor its credential with the scope %s", line.Signer, client.ScopeReadBids)
 }

@@ -14,7 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -44,6 +46,8 @@ type Report struct {
 	// These two include the closing rounds of auctions, and are nil with SkipsBids. The network may have decided an undecided round later.
 	UnanchoredRoundCount *uint64 `json:"unanchored_round_count,omitempty"`
 	UndecidedRoundCount  *uint64 `json:"undecided_round_count,omitempty"`
+	// Signers are the names of the credentials that have signed the head and the files that were read.
+	Signers []string `json:"signers"`
 	// Gaps are those of VerifyOptions.Rounds.
 	Gaps []Gap `json:"gaps,omitempty"`
 }
@@ -110,6 +114,7 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 		}
 	}
 	report.Gaps = selected.gaps
+	report.Signers = slices.Compact(convert.Map(a.ListSigners(), func(signer client.Grant) string { return signer.Name }))
 	return report, newGapError(report.Gaps)
 }
 

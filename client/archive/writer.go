@@ -42,7 +42,7 @@ const (
 
 // WriterOptions configure a Writer. GetCredential and GetChain are required.
 type WriterOptions struct {
-	// GetCredential returns the exchange's current credential, which signs the files.
+	// GetCredential returns the exchange's current credential, which signs the files. It needs client.ScopeWriteArchive.
 	GetCredential func() client.Credential
 	// GetChain returns the current rosters, with the market selected.
 	GetChain func() *network.Chain
@@ -110,7 +110,7 @@ func (a *Archive) CheckWriterOptions(options WriterOptions) error {
 func (a *Archive) prepareWriter(options WriterOptions) (*Writer, error) {
 	w := &Writer{archive: *a, options: options, store: newRetryingStore(a.store, options.OnRetry)}
 	w.archive.store = w.store
-	_, err := w.getSigner()
+	_, err := w.getSigner(0)
 	return w, cmp.Or(err, w.checkRecipients())
 }
 
@@ -124,15 +124,15 @@ func (w *Writer) checkRecipients() error {
 	return nil
 }
 
-// getSigner returns the current credential, if a reader accepts it with the archive's chain. That chain only grows, whatever GetChain returns.
-func (w *Writer) getSigner() (client.Credential, error) {
+// getSigner returns the current credential, if a reader accepts it for lastRound, as in checkSigner. The archive's chain only grows, whatever GetChain returns.
+func (w *Writer) getSigner(lastRound network.Round) (client.Credential, error) {
 	signer := w.options.GetCredential()
 	err := w.archive.extendChain(w.options.GetChain().GetChangesAfter(0))
 	if err == nil {
-		err = w.archive.signers.checkSigner(signedLine{Signer: network.GetIdentity(signer.Key), Grant: signer.SignedGrant})
+		err = w.archive.signers.checkSigner(signedLine{Signer: network.GetIdentity(signer.Key), Grant: signer.SignedGrant}, lastRound)
 	}
 	if err != nil {
-		return signer, fmt.Errorf("the key cannot sign the archive: %w", err)
+		return signer, fmt.Errorf("check the writer's key: %w", err)
 	}
 	return signer, nil
 }
@@ -144,7 +144,7 @@ func (w *Writer) GetNextRound() network.Round {
 }
 
 func (w *Writer) writeHead(ctx context.Context, write func(context.Context, string, []byte) error, fileCount uint64, lastHash network.Hash) error {
-	signer, err := w.getSigner()
+	signer, err := w.getSigner(0)
 	if err != nil {
 		return err
 	}

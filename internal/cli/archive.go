@@ -26,16 +26,18 @@ func newArchiveCommand() *cobra.Command {
 type storeFlags struct {
 	location    string
 	ignoresHead bool
+	signers     []string
 }
 
 func (f *storeFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.location, "store", "", "the archive's `URL`: file:///DIRECTORY, or s3://BUCKET/PREFIX with the optional parameters endpoint and region")
 	command.Flags().BoolVar(&f.ignoresHead, "ignore-head", false, "take the last file in the store for the archive's last, if head.json or the files that it counts are lost")
+	command.Flags().StringArrayVar(&f.signers, "signer", nil, "accept only what the credential with this `NAME` or ID, or \"root\", has signed (repeatable; default: any with the scope write-archive)")
 	requireFlags(command, "store")
 }
 
 func (f *storeFlags) openArchive(ctx context.Context, store archive.Store, chain *network.Chain, options archive.Options) (*archive.Archive, error) {
-	options.IgnoresHead = f.ignoresHead
+	options.IgnoresHead, options.Signers = f.ignoresHead, f.signers
 	opened, err := archive.Open(ctx, store, chain, options)
 	if errors.Is(err, credential.ErrUnknownIssuer) {
 		err = fmt.Errorf(`%w; if the root key was replaced, give --rosters, or start "archive run", which adds the rosters to the head`, err)
@@ -72,6 +74,10 @@ func attachArchive(command *cobra.Command, run func(*archive.Archive, *network.C
 				return fmt.Errorf("the archive lacks round %d: it has %s", through, describeArchivedRounds(chain.Genesis, first, next))
 			}
 			err = run(opened, chain, arguments)
+			flags.warnOfImpliedScopes(command, opened)
+		}
+		if errors.Is(err, archive.ErrUnauthorizedSigner) {
+			err = fmt.Errorf("%w; if that was the archiver's credential, give its ID and each other signer as --signer", err)
 		}
 		if errors.Is(err, archive.ErrEncrypted) {
 			err = fmt.Errorf("%w; give --identity", err)
@@ -79,6 +85,16 @@ func attachArchive(command *cobra.Command, run func(*archive.Archive, *network.C
 		return err
 	}
 	return command
+}
+
+// warnOfImpliedScopes names the signers that any reader of the bids could have been.
+func (f *storeFlags) warnOfImpliedScopes(command *cobra.Command, opened *archive.Archive) {
+	for _, signer := range opened.ListSigners() {
+		if signer.HasImpliedScopes && len(f.signers) == 0 {
+			printNote(command, "warning: the signer %q with ID %s predates the scope write-archive, and may be any reader's credential; give --signer with the archiver's name",
+				signer.Name, signer.ID)
+		}
+	}
 }
 
 // splitGaps returns the gaps of an *archive.GapError, and any other error.
@@ -191,9 +207,9 @@ func newArchiveVerifyCommand() *cobra.Command {
 		if len(report.Gaps) > 0 {
 			verdict = fmt.Sprintf("valid, but with %d gaps", len(report.Gaps))
 		}
-		err = printResult(command, report, "%s: %d files with %d bids and %d auctions in %s\n%d rounds may be incomplete, and %s\nthe last file's hash is %s",
+		err = printResult(command, report, "%s: %d files with %d bids and %d auctions in %s\n%d rounds may be incomplete, and %s\nthe signers are %q, and the last file's hash is %s",
 			verdict, report.FileCount, report.BidCount, report.AuctionCount, describeArchivedRounds(chain.Genesis, report.FirstRound, report.LastRound+1),
-			report.IncompleteRoundCount, audit, report.LastFileHash)
+			report.IncompleteRoundCount, audit, report.Signers, report.LastFileHash)
 		return errors.Join(err, reportGaps(command, chain.Genesis, report.Gaps))
 	})
 }

@@ -45,7 +45,7 @@ func newArchiveRunCommand() *cobra.Command {
 		Use: "run", Short: "Write every round and auction with its evidence to a directory or an S3 bucket", Args: cobra.NoArgs,
 		Long: "Continues the archive in the store, or starts one with the oldest retained round. It registers a consumer, so no round expires\n" +
 			"before it is archived. It keeps no other state, and a second run with the same store is a standby.\n" +
-			"Whoever can read the files can read the bids, unless you give --recipient.",
+			"Its credential needs the scopes read-bids and write-archive. Whoever can read the files can read the bids, unless you give --recipient.",
 		Example: "  tuvalo archive run --store s3://records/tuvalo --recipient age1... --network network.json --key service.key",
 	}
 	r, flags := &archiveRun{isLast: addCountFlag(command)}, command.Flags()
@@ -165,6 +165,8 @@ func (r *archiveRun) registerConsumer(service *serviceExchange) (start network.R
 			return 0, err
 		}
 		_, start = existing.GetRounds()
+	} else if err := r.credential.CheckScope(client.ScopeWriteArchive); err != nil {
+		return 0, err // Before the consumer is added, which would stop the expiry.
 	} else if r.from != "" {
 		selector, _ := parseRoundSelector(r.from) // parseFlags has checked it.
 		if start, err = r.resolveStart(selector, r.startedAt); err != nil {

@@ -42,7 +42,8 @@ func newConsumerAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "add NAME", Short: "Register a consumer, so that no round expires before it has passed it", Args: cobra.ExactArgs(1),
 		Long: "A consumer that exists keeps its position. One that nobody reads for fills the gateways' disks, so remove it then.\n" +
-			"Only the root key and credentials with the same name as --key can move or remove it, so add it with the one that will read.",
+			"Only the root key and credentials with the same name as --key can move or remove it, so add it with the one that will read.\n" +
+			"That credential needs the scopes read-bids and add-consumers.",
 		Example: "  tuvalo consumer add matching --network network.json --key service.key",
 	}
 	from := command.Flags().String("from", "latest", "the first `ROUND`: N, +N, latest or a time")

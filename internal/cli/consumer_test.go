@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,17 +12,21 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// serviceCluster is a small devnet with the credential service.key, which can only read bids.
+// serviceCluster is a small devnet with the credential service.key, which can read bids, add consumers and write archives.
 type serviceCluster struct {
 	*devnet.Cluster
 	t *testing.T
@@ -38,7 +43,7 @@ func startServiceCluster(t *testing.T, retention time.Duration) *serviceCluster 
 			}
 		},
 	})
-	issued, err := client.IssueCredential(cluster.Genesis, cluster.ExchangeKey, "service", time.Hour, client.ScopeReadBids)
+	issued, err := client.IssueCredential(cluster.Genesis, cluster.ExchangeKey, "service", time.Hour, client.ScopeReadBids, client.ScopeWriteArchive)
 	require.NoError(t, err)
 	require.NoError(t, client.SaveCredential(cluster.Join("service.key"), issued))
 	return &serviceCluster{Cluster: cluster, t: t}
@@ -193,4 +198,32 @@ func TestOnlyItsOwnerAndTheRootKeyChangeAConsumer(t *testing.T) {
 	require.Equal(t, start, c.startProcess(stream+" --key renewed.key").listNumbers("round", 1)[0])
 	c.requireFailure(stream+" --key reports.key", refusal) // A standby must not learn this only at the takeover.
 	c.requireOutput("consumer remove matching --key exchange.key --timeout 1m")
+}
+
+func TestReaderNeedsFurtherScopesForConsumersAndArchives(t *testing.T) {
+	t.Parallel()
+	c, ctx := startServiceCluster(t, 0), devnettest.NewContext(t)
+	c.requireOutput("credential issue reports --scope read-bids --key exchange.key -o reports.key")
+	c.requireFailure("consumer add reports --key reports.key --timeout 1m", `expected "add-consumers"`)
+	run := "archive run --count 1 --store file://" + t.TempDir()
+	c.requireFailure(run+" --key reports.key", `expected "write-archive"`)
+
+	// The gateway refuses it too.
+	reports, err := client.LoadCredential(c.Join("reports.key"))
+	require.NoError(t, err)
+	token, err := credential.IssueToken(reports.Key, c.Genesis.ComputeID(), time.Hour)
+	require.NoError(t, err)
+	request := connect.NewRequest(&tuvalov1.AddConsumerRequest{Name: "reports", NextRound: 100_000})
+	request.Header().Set("Authorization", "Bearer "+reports.AttachGrant(token))
+	_, err = tuvalov1connect.NewConsumerServiceClient(http.DefaultClient, c.Genesis.Roster.Gateways[0].URL).AddConsumer(ctx, request)
+	require.ErrorContains(t, err, `needs the scope "add-consumers"`)
+	require.Empty(t, c.listConsumers())
+
+	c.requireOutput("credential issue matching --scope read-bids --scope add-consumers --key exchange.key -o matching.key")
+	c.requireOutput("consumer add matching --key matching.key --timeout 1m")
+	c.requireOutput(run + " --key service.key")
+	c.requireFailure(run+" --key matching.key --consumer other", `expected "write-archive"`)
+	verify := strings.Replace(run, "run --count 1", "verify --json", 1)
+	require.Contains(t, string(c.requireOutput(verify+" --signer service")), `"signers":["service"]`)
+	c.requireFailure(verify+" --signer matching", "the expected signers are")
 }

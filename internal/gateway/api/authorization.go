@@ -30,7 +30,7 @@ var procedureScopes = map[string]credential.Scope{
 	tuvalov1connect.OpeningServiceGetPairingValuesProcedure: credential.ScopeReadBids,
 	tuvalov1connect.OpeningServiceSupplyReleasesProcedure:   credential.ScopeReadBids,
 	tuvalov1connect.ConsumerServiceListConsumersProcedure:   credential.ScopeReadBids,
-	tuvalov1connect.ConsumerServiceAddConsumerProcedure:     credential.ScopeReadBids,
+	tuvalov1connect.ConsumerServiceAddConsumerProcedure:     credential.ScopeAddConsumers,
 	tuvalov1connect.ConsumerServiceRemoveConsumerProcedure:  credential.ScopeReadBids,
 	tuvalov1connect.ConsumerServiceUpdateConsumerProcedure:  credential.ScopeReadBids,
 	tuvalov1connect.ExchangeServiceEnrollTradersProcedure:   credential.ScopeManageTraders,

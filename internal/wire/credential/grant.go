@@ -23,10 +23,17 @@ const (
 	ScopeManageTraders     Scope = "manage-traders"
 	ScopeRevokeCredentials Scope = "revoke-credentials"
 	ScopeManageAuctions    Scope = "manage-auctions"
+	// These two extend ScopeReadBids, and need it. ScopeWriteArchive includes ScopeAddConsumers.
+	ScopeAddConsumers Scope = "add-consumers"
+	ScopeWriteArchive Scope = "write-archive"
 )
 
+var readerScopes = []Scope{ScopeAddConsumers, ScopeWriteArchive}
+
+func isReaderScope(scope Scope) bool { return slices.Contains(readerScopes, scope) }
+
 // Scopes lists every scope that can be issued.
-var Scopes = []Scope{ScopeReadBids, ScopeManageTraders, ScopeRevokeCredentials, ScopeManageAuctions}
+var Scopes = []Scope{ScopeReadBids, ScopeManageTraders, ScopeRevokeCredentials, ScopeManageAuctions, ScopeAddConsumers, ScopeWriteArchive}
 
 const (
 	// MaxRootTokenLifetime is short because only a rotation of the root key revokes such a token.
@@ -64,13 +71,17 @@ type Grant struct {
 	// Generation is the only generation of the market in which the credential is valid. Each recovery of the gateways starts a new one.
 	// If it is nil, any recovery ends the credential, also one before IssuedAt.
 	Generation *uint64 `json:"generation"`
+	// HasImpliedScopes is set if an earlier version has issued ScopeReadBids, which then included ScopeAddConsumers and ScopeWriteArchive. Scopes lists them.
+	HasImpliedScopes bool `json:"has_implied_scopes,omitzero"`
 }
 
 // IsRoot reports whether the holder is the root key itself.
 func (g Grant) IsRoot() bool { return g.ID == ID(g.Issuer) }
 
 // Allows reports whether the holder may make the calls of scope.
-func (g Grant) Allows(scope Scope) bool { return g.IsRoot() || slices.Contains(g.Scopes, scope) }
+func (g Grant) Allows(scope Scope) bool {
+	return g.IsRoot() || slices.Contains(g.Scopes, scope) || (scope == ScopeAddConsumers && g.Allows(ScopeWriteArchive))
+}
 
 func (g Grant) validate() error {
 	switch {
@@ -78,6 +89,8 @@ func (g Grant) validate() error {
 		return fmt.Errorf("name %.80q must match %s and must not be %q", g.Name, namePattern, RootName)
 	case len(g.Scopes) == 0 || slices.ContainsFunc(g.Scopes, func(scope Scope) bool { return !slices.Contains(Scopes, scope) }):
 		return fmt.Errorf("scopes are %.80q, expected one or more of %q", g.Scopes, Scopes)
+	case slices.ContainsFunc(g.Scopes, isReaderScope) && !slices.Contains(g.Scopes, ScopeReadBids):
+		return fmt.Errorf("scopes are %q, but each of %q also needs %q", g.Scopes, readerScopes, ScopeReadBids)
 	}
 	return nil
 }
@@ -88,6 +101,8 @@ type grantClaims struct {
 	Scopes         []Scope `json:"scopes"`
 	IssuedAtMillis int64   `json:"iat_ms"`
 	Generation     *uint64 `json:"generation,omitempty"`
+	// ReaderScopes is a claim of its own, because earlier versions refuse an unknown element of Scopes. Only their grants lack it.
+	ReaderScopes *[]Scope `json:"reader_scopes,omitempty"`
 	// NetworkID is set for a named market, whose ID in the audience does not show its network.
 	NetworkID network.Hash `json:"network_id,omitzero"`
 }
@@ -101,6 +116,11 @@ func (c *grantClaims) readGrant() (Grant, error) {
 	}
 	grant := Grant{
 		Name: c.Name, Scopes: c.Scopes, IssuedAt: time.UnixMilli(c.IssuedAtMillis).UTC(), ExpiresAt: c.ExpiresAt.UTC(), Generation: c.Generation,
+	}
+	if c.ReaderScopes != nil {
+		grant.Scopes = slices.Concat(c.Scopes, *c.ReaderScopes)
+	} else if slices.Contains(c.Scopes, ScopeReadBids) {
+		grant.Scopes, grant.HasImpliedScopes = slices.Concat(c.Scopes, readerScopes), true
 	}
 	// Gateways forward a grant as JSON, whose times have four digits for the year.
 	for _, year := range []int{grant.IssuedAt.Year(), grant.ExpiresAt.Year()} {
@@ -276,7 +296,14 @@ func IssueForGeneration(
 		return Credential{}, err
 	}
 	now := time.Now()
-	claims := grantClaims{Name: name, Scopes: scopes, IssuedAtMillis: now.UnixMilli(), Generation: generation}
+	claims := grantClaims{Name: name, IssuedAtMillis: now.UnixMilli(), Generation: generation, ReaderScopes: &[]Scope{}}
+	for _, scope := range scopes {
+		if isReaderScope(scope) {
+			*claims.ReaderScopes = append(*claims.ReaderScopes, scope)
+		} else {
+			claims.Scopes = append(claims.Scopes, scope)
+		}
+	}
 	if marketID != networkID {
 		claims.NetworkID = networkID
 	}

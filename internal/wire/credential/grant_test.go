@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -97,4 +98,17 @@ func FuzzParseID(f *testing.F) {
 			require.Equal(t, string(bytes.ToLower(bytes.TrimSpace(text))), id.String())
 		}
 	})
+}
+
+func TestReaderScopesAreInAClaimThatEarlierVersionsIgnore(t *testing.T) {
+	issued, err := Issue(rootKey, testNetworkID, testNetworkID, "archiver", time.Hour, ScopeWriteArchive, ScopeReadBids)
+	require.NoError(t, err)
+	claims := jwt.MapClaims{}
+	_, _, err = jwt.NewParser().ParseUnverified(issued.SignedGrant, claims)
+	require.NoError(t, err)
+	require.Equal(t, []any{"read-bids"}, claims["scopes"])
+	require.NoError(t, issued.CheckScope(ScopeAddConsumers))
+
+	require.Error(t, issueReader(t, rootKey, testNetworkID).CheckScope(ScopeAddConsumers))
+	require.ErrorContains(t, ValidateTerms("archiver", time.Hour, []Scope{ScopeWriteArchive}), `also needs "read-bids"`)
 }

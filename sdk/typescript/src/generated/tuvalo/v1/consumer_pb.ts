@@ -286,8 +286,8 @@ export const UpdateConsumerResponseSchema: GenMessage<UpdateConsumerResponse> = 
   messageDesc(file_tuvalo_v1_consumer, 9);
 
 /**
- * Gateways serve it, and every call needs the exchange's bearer token with the scope read-bids. Each call is
- * linearizable, may be repeated, and returns all consumers as they are after it. A change whose condition fails has
+ * Gateways serve it, and every call needs the exchange's bearer token with the scope read-bids, and AddConsumer add-consumers.
+ * Each call is linearizable, may be repeated, and returns all consumers as they are after it. A change whose condition fails has
  * no effect. A call fails with FAILED_PRECONDITION until all gateways of the market support data format 5.
  * A change of a consumer fails with PERMISSION_DENIED unless the caller is the root key or has the name in its `owner`.
  *
