@@ -59,6 +59,13 @@ func (s *memoryStore) Replace(_ context.Context, name string, data []byte) error
 	return s.writeObject(name, data, true)
 }
 
+func (s *memoryStore) removeObject(_ context.Context, name string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.objects, name)
+	return nil
+}
+
 func (s *memoryStore) ReadRange(_ context.Context, name string, offset, size int64) ([]byte, int64, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

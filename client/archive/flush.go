@@ -42,7 +42,9 @@ func (w *Writer) Flush(ctx context.Context) (err error) {
 		w.builder = nil
 	}
 	file, hash := w.encoded, sha256.Sum256(w.encoded.firstLine)
-	if err := w.repeatAttempt(ctx, func() error { return w.storeFile(ctx, file, hash) }); err != nil {
+	if err := w.repeatAttempt(ctx, func() error { return w.storeFile(ctx, file, hash) }); errors.Is(err, ErrSetBack) {
+		return errors.Join(err, w.withdrawFile(ctx, file, hash))
+	} else if err != nil {
 		return err
 	}
 	a.setLastFile(&file.manifest, hash)
@@ -91,6 +93,27 @@ func (w *Writer) storeFile(ctx context.Context, file *encodedFile, hash network.
 	return w.writeHead(ctx, store.Replace, file.Sequence+1, hash)
 }
 
+// withdrawFile removes a file that has reached the store just after that was set back, because the files before it could
+// not be written again. No head counts it, so no consumer has passed its rounds.
+func (w *Writer) withdrawFile(ctx context.Context, file *encodedFile, hash network.Hash) error {
+	remover, canRemove := w.store.store.(objectRemover)
+	stored, fileErr := w.readFileOnce(ctx, file.Sequence)
+	stated, headErr := w.readHeadOnce(ctx)
+	if isOrphan := fileErr == nil && headErr == nil && stored.hash == hash && stated.FileCount <= file.Sequence; isOrphan && canRemove {
+		return remover.removeObject(ctx, file.GetName())
+	}
+	return nil
+}
+
+// readHeadOnce does not check the signer.
+func (w *Writer) readHeadOnce(ctx context.Context) (stated head, _ error) {
+	data, _, err := w.store.store.ReadRange(ctx, headName, 0, maxHeadSize)
+	if err == nil {
+		_, err = parseLine(headDomain, data, &stated)
+	}
+	return stated, err
+}
+
 // readFileOnce is openFile without retries.
 func (w *Writer) readFileOnce(ctx context.Context, sequence uint64) (*storedFile, error) {
 	reader := w.archive
@@ -109,12 +132,7 @@ func (w *Writer) checkLastFile(ctx context.Context) error {
 			return nil
 		}
 	}
-	var stated head
-	data, _, err := w.store.store.ReadRange(ctx, headName, 0, maxHeadSize)
-	if err == nil {
-		_, err = parseLine(headDomain, data, &stated)
-	}
-	switch {
+	switch stated, err := w.readHeadOnce(ctx); {
 	case err != nil:
 		return fmt.Errorf("it does not show the archive: %s: %w", headName, err)
 	case stated.origin != a.origin:

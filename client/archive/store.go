@@ -11,6 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/outputfile"
 )
 
@@ -23,6 +26,11 @@ type Store interface {
 	ReadRange(ctx context.Context, name string, offset, size int64) (data []byte, objectSize int64, err error)
 	// ListNames calls visit for each object, in any order.
 	ListNames(ctx context.Context, visit func(name string)) error
+}
+
+// objectRemover is a Store from which a writer can withdraw a file; see Writer.withdrawFile.
+type objectRemover interface {
+	removeObject(ctx context.Context, name string) error
 }
 
 // errUserName replaces an error that would quote a URL with its password.
@@ -48,13 +56,16 @@ func OpenStore(location string) (Store, error) {
 // directoryStore is an absolute path.
 type directoryStore string
 
-const filePermissions = 0o600
+const filePermissions, directoryPermissions = 0o600, 0o700
 
 // preparePath creates the directory of name, but not the root, whose absence may be that of its volume.
 func (d directoryStore) preparePath(name string, data []byte) (path string, write func(io.Writer) error, err error) {
 	path = filepath.Join(string(d), name)
-	if _, err = os.Stat(string(d)); err == nil {
-		err = outputfile.CreateDirectory(filepath.Dir(path))
+	if directory := filepath.Dir(path); directory != string(d) {
+		// The sync also covers a directory whose creator has crashed before it.
+		if err = os.Mkdir(directory, directoryPermissions); err == nil || errors.Is(err, fs.ErrExist) {
+			err = datadir.SyncDirectory(vfs.Default, string(d))
+		}
 	}
 	return path, func(output io.Writer) error {
 		_, err := output.Write(data)
@@ -81,6 +92,10 @@ func (d directoryStore) Replace(_ context.Context, name string, data []byte) err
 		return err
 	}
 	return outputfile.Replace(path, filePermissions, write)
+}
+
+func (d directoryStore) removeObject(_ context.Context, name string) error {
+	return os.Remove(filepath.Join(string(d), name))
 }
 
 func (d directoryStore) ReadRange(_ context.Context, name string, offset, size int64) ([]byte, int64, error) {

@@ -97,6 +97,12 @@ func (b *bucketStore) Replace(ctx context.Context, name string, data []byte) err
 	return b.putObject(ctx, name, data, minio.PutObjectOptions{})
 }
 
+func (b *bucketStore) removeObject(ctx context.Context, name string) error {
+	ctx, cancel := limitTransfer(ctx, 0)
+	defer cancel()
+	return b.convertError(name, b.core.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{}))
+}
+
 func (b *bucketStore) ReadRange(ctx context.Context, name string, offset, size int64) ([]byte, int64, error) {
 	ctx, cancel := limitTransfer(ctx, size)
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -124,4 +125,20 @@ func TestArchiveWhoseHeadLacksTheRostersOpens(t *testing.T) {
 	report, err := f.verifyStore(f.store, VerifyOptions{})
 	require.NoError(t, err)
 	require.EqualValues(t, 6, report.BidCount)
+}
+
+func TestWriterRemovesItsFileFromAStoreThatWasSetBackDuringTheWrite(t *testing.T) {
+	f := newFixture(t, false)
+	entries := f.listEntries(3)
+	writer := requireValue(Create(t.Context(), f.store, startRound, f.options))
+	replica := maps.Clone(f.store.objects)
+	for _, next := range entries {
+		require.NoError(t, writer.addRound(t.Context(), roundEntries{round: next}))
+	}
+	f.store.beforeWrite = func() error {
+		f.store.objects = maps.Clone(replica)
+		return nil
+	}
+	require.ErrorIs(t, writer.Flush(t.Context()), ErrSetBack)
+	require.ElementsMatch(t, []string{headName}, slices.Collect(maps.Keys(f.store.objects)))
 }

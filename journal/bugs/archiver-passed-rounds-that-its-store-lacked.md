@@ -13,6 +13,9 @@ Two model-run testers found it. With 20 s of retention, about half of the acknow
 **Outage or setback?** A store counts as set back only if it shows this archive's head. A bare mount point, a proxy's 404 and another archive are outages. All steps of a write are repeated together,
 because a failover happens exactly while one of them is being retried.
 
+The first version still left a gap if the store was replaced between the check and the write, which the new test of the command hit by chance. The writer now removes that file of its own, which no head counts.
+`archive.TestWriterRemovesItsFileFromAStoreThatWasSetBackDuringTheWrite` failed before.
+
 **A consumer never moves back,** so a second one, `NAME.refill`, keeps the rounds until they are stored again. Removing and adding the first would have left a moment without any. A new log command would have needed a data format.
 
 **A file that is missing between others** is not written again. Its successor has its hash, and encryption is randomized, so no second file matches. A manifest could have named the hash that it stands in for,
