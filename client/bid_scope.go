@@ -25,10 +25,14 @@ func (c *Client) fetchScope(ctx context.Context, sealed *bid.Sealed) (bidScope, 
 	if !sealed.IsAuction() {
 		return c.selectRounds(), nil
 	}
-	if known, _ := c.auctions.getAuction(uint64(sealed.Epoch)); known != nil {
+	return c.fetchAuctionScope(ctx, uint64(sealed.Epoch))
+}
+
+func (c *Client) fetchAuctionScope(ctx context.Context, number uint64) (bidScope, error) {
+	if known, _ := c.auctions.getAuction(number); known != nil {
 		return known.getScope(), nil
 	}
-	found, err := c.FindAuction(ctx, uint64(sealed.Epoch))
+	found, err := c.FindAuction(ctx, number)
 	if err != nil {
 		return bidScope{}, err
 	}

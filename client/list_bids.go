@@ -28,14 +28,22 @@ const (
 	pageWarningInterval = time.Minute
 )
 
+// ErrAuctionNotListed is the reason of a *ListGapError for an auction whose bids an earlier version of the gateway has omitted.
+var ErrAuctionNotListed = errors.New("the gateway cannot list an auction's bids until it is upgraded")
+
 // ListGapError reports rounds whose bids a list may lack. The list goes on after it.
 type ListGapError struct {
 	FirstRound, LastRound network.Round
-	// Reason is ErrExpired or ErrIncomplete. The bids that are left of an incomplete round are listed.
+	// Reason is ErrExpired, ErrIncomplete or ErrAuctionNotListed. The bids that are left of an incomplete round are listed.
 	Reason error
+	// AuctionNumber is set if the gap is one closing round of that auction, and not the round's own bids.
+	AuctionNumber uint64
 }
 
 func (e *ListGapError) Error() string {
+	if e.AuctionNumber > 0 {
+		return fmt.Sprintf("the list may lack bids of closing round %d of auction number %d: %v", e.FirstRound, e.AuctionNumber, e.Reason)
+	}
 	return fmt.Sprintf("the list may lack bids of rounds %d to %d: %v", e.FirstRound, e.LastRound, e.Reason)
 }
 func (e *ListGapError) Unwrap() error { return e.Reason }
@@ -61,10 +69,13 @@ type bidPage struct {
 	receipts []*proof.Receipt
 	next     listCursor
 	isLast   bool
+	// includesAuctions is false for a gateway that cannot list them.
+	includesAuctions bool
 }
 
 // ListBids yields the verified receipt of each bid of trader, by round and then in the round's order. It has every bid
 // that was acknowledged before the call, or yields a *ListGapError for its round. Any other error ends it.
+// The bids of an auction follow those of their closing round. Their receipts have an AuctionIdentity, and the auction's number as their Epoch.
 func (c *Client) ListBids(ctx context.Context, trader ed25519.PrivateKey, options ListOptions) iter.Seq2[*proof.Receipt, error] {
 	return func(yield func(*proof.Receipt, error) bool) {
 		page, err := bidPage{next: listCursor{round: options.FirstRound}}, errors.Join(checkKey(trader), c.genesis.CheckRound(options.FirstRound))
@@ -97,6 +108,7 @@ func (c *Client) fetchBidPage(ctx context.Context, trader ed25519.PrivateKey, st
 	signature := network.Sign(trader, bid.ComputeListDigest(c.GetChain().MarketID, identity, start.round, start.index))
 	request := &tuvalov1.ListBidsRequest{
 		Trader: identity[:], FirstRound: uint64(start.round), FirstIndex: start.index, Signature: signature[:], WaitForClose: options.Follow,
+		IncludeAuctions: true,
 	}
 	// A page may wait for its turn at a gateway, and a hedge would take another gateway's.
 	plan := callPlan{listNodes: c.bulkNodes.listGateways, extraDelay: maxHedgeWait / 2}
@@ -118,10 +130,26 @@ func (c *Client) fetchBidPage(ctx context.Context, trader ed25519.PrivateKey, st
 		}
 		return page, err
 	})
+	if err == nil && !page.includesAuctions {
+		err = c.addUnlistedAuctions(ctx, start.round, &page)
+	}
 	if err != nil {
 		return bidPage{}, fmt.Errorf("list the bids from round %d: %w", start.round, explainMissingProcedure(err))
 	}
 	return page, nil
+}
+
+// addUnlistedAuctions adds a gap for each closing round that page, which starts in firstRound, has passed.
+func (c *Client) addUnlistedAuctions(ctx context.Context, firstRound network.Round, page *bidPage) error {
+	auctions, err := c.ListAuctions(ctx, false)
+	for _, listed := range auctions {
+		for _, round := range listed.ClosingRounds {
+			if round >= firstRound && (round < page.next.round || page.isLast) {
+				page.gaps = append(page.gaps, &ListGapError{round, round, ErrAuctionNotListed, listed.Number})
+			}
+		}
+	}
+	return err
 }
 
 // explainMissingProcedure adds a possible cause to err, because a gateway of wire level 4 answers an unknown procedure as a proxy would.
@@ -136,21 +164,36 @@ func (c *Client) verifyBidPage(ctx context.Context, gateway *endpoint, request *
 	round := network.Round(request.GetFirstRound())
 	page := bidPage{
 		next:   listCursor{network.Round(response.GetNextRound()), response.GetNextIndex()},
-		isLast: response.GetIsLastPage() && !request.GetWaitForClose(),
+		isLast: response.GetIsLastPage() && !request.GetWaitForClose(), includesAuctions: response.GetIncludesAuctions(),
 	}
 	if !page.isLast && (page.next.round < round || (page.next.round == round && page.next.index <= request.GetFirstIndex())) {
 		return bidPage{}, markInvalid(errors.New("the next page does not start after this one"))
 	}
 	if expired := network.Round(response.GetExpiredRound()); expired >= round {
-		page.gaps = append(page.gaps, &ListGapError{round, expired, ErrExpired})
+		page.gaps = append(page.gaps, &ListGapError{round, expired, ErrExpired, 0})
 	}
 	for _, marked := range response.GetIncompleteRounds() {
-		page.gaps = append(page.gaps, &ListGapError{network.Round(marked.GetFirstRound()), network.Round(marked.GetLastRound()), ErrIncomplete})
+		page.gaps = append(page.gaps, &ListGapError{network.Round(marked.GetFirstRound()), network.Round(marked.GetLastRound()), ErrIncomplete, 0})
+	}
+	for _, gap := range response.GetAuctionGaps() {
+		closingRound, reason := network.Round(gap.GetClosingRound()), ErrIncomplete
+		if gap.GetIsExpired() {
+			reason = ErrExpired
+		}
+		page.gaps = append(page.gaps, &ListGapError{closingRound, closingRound, reason, gap.GetAuctionNumber()})
 	}
 	var verifier proof.ReceiptVerifier
-	for _, message := range response.GetReceipts() {
+	auctionIndexes := response.GetAuctionReceiptIndexes()
+	for index, message := range response.GetReceipts() {
+		scope, err := c.selectRounds(), error(nil)
+		if len(auctionIndexes) > 0 && int(auctionIndexes[0]) == index {
+			if scope, err = c.fetchAuctionScope(ctx, message.GetEpoch()); err != nil {
+				return bidPage{}, err
+			}
+			auctionIndexes = auctionIndexes[1:]
+		}
 		id := convert.ReadFixed[bid.ID](new(convert.Reader), "bid_id", message.GetBidId()) // verifyReceipt reports a malformed one.
-		receipt, err := c.selectRounds().verifyReceipt(ctx, gateway, &verifier, message, network.Identity(request.GetTrader()), id)
+		receipt, err := scope.verifyReceipt(ctx, gateway, &verifier, message, network.Identity(request.GetTrader()), id)
 		if err != nil {
 			return bidPage{}, err
 		} else if receipt.Round < round || receipt.Round > page.next.round {

@@ -94,6 +94,7 @@ func TestSession(t *testing.T) {
 		{"SendsAJournaledBidOnlyInOrderAndBeforeItsCutoff", 1000, testUnsentBids},
 		{"MakesNoSecondBidForAnEvictedClientID", 1000, testEvictedClientIDs},
 		{"KeepsTheOrderAroundRefusals", 50, testRefusals},
+		{"ListsTheBidsOfAuctions", 1000, testAuctionList},
 		{"FollowsClosedRounds", 1000, testFollow},
 		{"StoresEachLineOnceAndInOrderThroughKills", 100_000, testKills},
 	} {
@@ -203,6 +204,19 @@ func testRefusals(t *testing.T, r *trader) {
 		}
 	}
 	require.Equal(t, storedIDs, slices.DeleteFunc(r.listBidIDs(), func(id bid.ID) bool { return slices.Contains(uncertainIDs, id) }))
+}
+
+func testAuctionList(t *testing.T, r *trader) {
+	tender, err := r.exchange.CreateAuction(r.ctx, "listed", client.AuctionOptions{ClosingRound: r.distantRound})
+	require.NoError(t, err)
+	submitBid := func(sealed *bid.Sealed, err error) bid.ID {
+		require.NoError(t, err)
+		_, err = r.Submit(r.ctx, sealed)
+		require.NoError(t, err)
+		return sealed.ID
+	}
+	later, ofAuction := submitBid(r.Seal(r.ctx, r.key, r.distantRound+1, nil)), submitBid(tender.Seal(r.ctx, r.key, nil))
+	require.Equal(t, []bid.ID{submitBid(r.Seal(r.ctx, r.key, r.distantRound, nil)), ofAuction, later}, r.listBidIDs())
 }
 
 func testFollow(t *testing.T, r *trader) {

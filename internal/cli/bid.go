@@ -121,6 +121,8 @@ func writeReceipt(s *session, receipt receiptOutput) error {
 	triggerTime := s.genesis.GetTriggerTime(receipt.Round)
 	if s.auction != nil {
 		return printResult(s.command, receipt, "bid %s is stored for auction %s", receipt.BidID, s.auction.Name)
+	} else if receipt.AuctionIdentity != (network.Hash{}) {
+		return printResult(s.command, receipt, "bid %s is stored for auction number %d, closing at %s", receipt.BidID, receipt.Epoch, formatTime(triggerTime))
 	}
 	return printResult(s.command, receipt,
 		"bid %s is stored for round %d (epoch %d), due at %s", receipt.BidID, receipt.Round, receipt.Epoch, formatTime(triggerTime))

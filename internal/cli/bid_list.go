@@ -13,6 +13,7 @@ func newBidListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "list", Short: "Print the verified receipt of each of your stored bids", Args: cobra.NoArgs,
 		Long: "Lists the trader's bids by round, and then in the round's order, including those of open rounds.\n" +
+			"The bids of an auction follow those of their closing round.\n" +
 			"Standard error names the rounds whose bids have expired or may be incomplete, and the exit status is then 1.",
 		Example: "  tuvalo bid list --from 2030-01-31T08:00:00Z --network network.json --key trader.key --json > receipts.jsonl",
 	}

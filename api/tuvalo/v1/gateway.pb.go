@@ -836,9 +836,12 @@ type ListBidsRequest struct {
 	// The trader's signature on the list digest, which covers the start of the page.
 	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Lists only closed rounds, and waits until `first_round` is one.
-	WaitForClose  bool `protobuf:"varint,5,opt,name=wait_for_close,json=waitForClose,proto3" json:"wait_for_close,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitForClose bool `protobuf:"varint,5,opt,name=wait_for_close,json=waitForClose,proto3" json:"wait_for_close,omitempty"`
+	// Also lists the bids of auctions: each after those of its closing round, by the auction's number.
+	// That number is then in the bits from 40 up of `first_index` and `next_index`.
+	IncludeAuctions bool `protobuf:"varint,200,opt,name=include_auctions,json=includeAuctions,proto3" json:"include_auctions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListBidsRequest) Reset() {
@@ -906,6 +909,13 @@ func (x *ListBidsRequest) GetWaitForClose() bool {
 	return false
 }
 
+func (x *ListBidsRequest) GetIncludeAuctions() bool {
+	if x != nil {
+		return x.IncludeAuctions
+	}
+	return false
+}
+
 type ListBidsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024, by round and then in the round's order. A page that is not the last may be empty too.
@@ -915,12 +925,17 @@ type ListBidsResponse struct {
 	NextIndex uint64 `protobuf:"varint,3,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	// No later bid was stored when the request arrived. Never set with `wait_for_close`.
 	IsLastPage bool `protobuf:"varint,4,opt,name=is_last_page,json=isLastPage,proto3" json:"is_last_page,omitempty"`
-	// The bids of rounds up to this one are past their retention, so the page starts after it.
+	// The bids of rounds up to this one are past their retention. An auction that closed in one of them may still be listed.
 	ExpiredRound uint64 `protobuf:"varint,5,opt,name=expired_round,json=expiredRound,proto3" json:"expired_round,omitempty"`
 	// The rounds from `first_round` to before `next_round` that may lack acknowledged bids.
 	IncompleteRounds []*IncompleteRounds `protobuf:"bytes,6,rep,name=incomplete_rounds,json=incompleteRounds,proto3" json:"incomplete_rounds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Repeats `include_auctions`. A gateway that cannot list auctions omits it.
+	IncludesAuctions bool `protobuf:"varint,200,opt,name=includes_auctions,json=includesAuctions,proto3" json:"includes_auctions,omitempty"`
+	// The indexes in `receipts` of the bids of auctions.
+	AuctionReceiptIndexes []uint32      `protobuf:"varint,201,rep,packed,name=auction_receipt_indexes,json=auctionReceiptIndexes,proto3" json:"auction_receipt_indexes,omitempty"`
+	AuctionGaps           []*AuctionGap `protobuf:"bytes,202,rep,name=auction_gaps,json=auctionGaps,proto3" json:"auction_gaps,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ListBidsResponse) Reset() {
@@ -995,6 +1010,89 @@ func (x *ListBidsResponse) GetIncompleteRounds() []*IncompleteRounds {
 	return nil
 }
 
+func (x *ListBidsResponse) GetIncludesAuctions() bool {
+	if x != nil {
+		return x.IncludesAuctions
+	}
+	return false
+}
+
+func (x *ListBidsResponse) GetAuctionReceiptIndexes() []uint32 {
+	if x != nil {
+		return x.AuctionReceiptIndexes
+	}
+	return nil
+}
+
+func (x *ListBidsResponse) GetAuctionGaps() []*AuctionGap {
+	if x != nil {
+		return x.AuctionGaps
+	}
+	return nil
+}
+
+// A closing round of an auction whose bids a list may lack.
+type AuctionGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AuctionNumber uint64                 `protobuf:"varint,1,opt,name=auction_number,json=auctionNumber,proto3" json:"auction_number,omitempty"`
+	ClosingRound  uint64                 `protobuf:"varint,2,opt,name=closing_round,json=closingRound,proto3" json:"closing_round,omitempty"`
+	// The bids are past their retention. Otherwise a recovery has marked the closing round as incomplete.
+	IsExpired     bool `protobuf:"varint,3,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuctionGap) Reset() {
+	*x = AuctionGap{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuctionGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuctionGap) ProtoMessage() {}
+
+func (x *AuctionGap) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuctionGap.ProtoReflect.Descriptor instead.
+func (*AuctionGap) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AuctionGap) GetAuctionNumber() uint64 {
+	if x != nil {
+		return x.AuctionNumber
+	}
+	return 0
+}
+
+func (x *AuctionGap) GetClosingRound() uint64 {
+	if x != nil {
+		return x.ClosingRound
+	}
+	return 0
+}
+
+func (x *AuctionGap) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
+	}
+	return false
+}
+
 type GetFirstUnopenedRoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A past time, by the registry's clocks.
@@ -1005,7 +1103,7 @@ type GetFirstUnopenedRoundRequest struct {
 
 func (x *GetFirstUnopenedRoundRequest) Reset() {
 	*x = GetFirstUnopenedRoundRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1115,7 @@ func (x *GetFirstUnopenedRoundRequest) String() string {
 func (*GetFirstUnopenedRoundRequest) ProtoMessage() {}
 
 func (x *GetFirstUnopenedRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1128,7 @@ func (x *GetFirstUnopenedRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstUnopenedRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetFirstUnopenedRoundRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetFirstUnopenedRoundRequest) GetTime() *timestamppb.Timestamp {
@@ -1050,7 +1148,7 @@ type GetFirstUnopenedRoundResponse struct {
 
 func (x *GetFirstUnopenedRoundResponse) Reset() {
 	*x = GetFirstUnopenedRoundResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1160,7 @@ func (x *GetFirstUnopenedRoundResponse) String() string {
 func (*GetFirstUnopenedRoundResponse) ProtoMessage() {}
 
 func (x *GetFirstUnopenedRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1173,7 @@ func (x *GetFirstUnopenedRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFirstUnopenedRoundResponse.ProtoReflect.Descriptor instead.
 func (*GetFirstUnopenedRoundResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetFirstUnopenedRoundResponse) GetRound() uint64 {
@@ -1104,7 +1202,7 @@ type BidRoot struct {
 
 func (x *BidRoot) Reset() {
 	*x = BidRoot{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1214,7 @@ func (x *BidRoot) String() string {
 func (*BidRoot) ProtoMessage() {}
 
 func (x *BidRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1227,7 @@ func (x *BidRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidRoot.ProtoReflect.Descriptor instead.
 func (*BidRoot) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BidRoot) GetRound() uint64 {
@@ -1192,7 +1290,7 @@ type GetBidRootRequest struct {
 
 func (x *GetBidRootRequest) Reset() {
 	*x = GetBidRootRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1302,7 @@ func (x *GetBidRootRequest) String() string {
 func (*GetBidRootRequest) ProtoMessage() {}
 
 func (x *GetBidRootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1315,7 @@ func (x *GetBidRootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidRootRequest.ProtoReflect.Descriptor instead.
 func (*GetBidRootRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetBidRootRequest) GetRound() uint64 {
@@ -1245,7 +1343,7 @@ type GetBidRootResponse struct {
 
 func (x *GetBidRootResponse) Reset() {
 	*x = GetBidRootResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1355,7 @@ func (x *GetBidRootResponse) String() string {
 func (*GetBidRootResponse) ProtoMessage() {}
 
 func (x *GetBidRootResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1368,7 @@ func (x *GetBidRootResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidRootResponse.ProtoReflect.Descriptor instead.
 func (*GetBidRootResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBidRootResponse) GetRoot() *BidRoot {
@@ -1299,7 +1397,7 @@ type GetBidHashesRequest struct {
 
 func (x *GetBidHashesRequest) Reset() {
 	*x = GetBidHashesRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1409,7 @@ func (x *GetBidHashesRequest) String() string {
 func (*GetBidHashesRequest) ProtoMessage() {}
 
 func (x *GetBidHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1422,7 @@ func (x *GetBidHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidHashesRequest.ProtoReflect.Descriptor instead.
 func (*GetBidHashesRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBidHashesRequest) GetRound() uint64 {
@@ -1360,7 +1458,7 @@ type GetBidHashesResponse struct {
 
 func (x *GetBidHashesResponse) Reset() {
 	*x = GetBidHashesResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1470,7 @@ func (x *GetBidHashesResponse) String() string {
 func (*GetBidHashesResponse) ProtoMessage() {}
 
 func (x *GetBidHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1483,7 @@ func (x *GetBidHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidHashesResponse.ProtoReflect.Descriptor instead.
 func (*GetBidHashesResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBidHashesResponse) GetBidHashes() [][]byte {
@@ -1413,7 +1511,7 @@ type MerkleLeaf struct {
 
 func (x *MerkleLeaf) Reset() {
 	*x = MerkleLeaf{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1523,7 @@ func (x *MerkleLeaf) String() string {
 func (*MerkleLeaf) ProtoMessage() {}
 
 func (x *MerkleLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1536,7 @@ func (x *MerkleLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerkleLeaf.ProtoReflect.Descriptor instead.
 func (*MerkleLeaf) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MerkleLeaf) GetIndex() uint64 {
@@ -1476,7 +1574,7 @@ type GetInclusionRequest struct {
 
 func (x *GetInclusionRequest) Reset() {
 	*x = GetInclusionRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1586,7 @@ func (x *GetInclusionRequest) String() string {
 func (*GetInclusionRequest) ProtoMessage() {}
 
 func (x *GetInclusionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1599,7 @@ func (x *GetInclusionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetInclusionRequest) GetRound() uint64 {
@@ -1552,7 +1650,7 @@ type GetInclusionResponse struct {
 
 func (x *GetInclusionResponse) Reset() {
 	*x = GetInclusionResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1662,7 @@ func (x *GetInclusionResponse) String() string {
 func (*GetInclusionResponse) ProtoMessage() {}
 
 func (x *GetInclusionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1675,7 @@ func (x *GetInclusionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionResponse.ProtoReflect.Descriptor instead.
 func (*GetInclusionResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetInclusionResponse) GetRoot() *BidRoot {
@@ -1647,7 +1745,7 @@ type GetProofsRequest struct {
 
 func (x *GetProofsRequest) Reset() {
 	*x = GetProofsRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1757,7 @@ func (x *GetProofsRequest) String() string {
 func (*GetProofsRequest) ProtoMessage() {}
 
 func (x *GetProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1770,7 @@ func (x *GetProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofsRequest.ProtoReflect.Descriptor instead.
 func (*GetProofsRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetProofsRequest) GetFirstRound() uint64 {
@@ -1728,7 +1826,7 @@ type SubmitAnchorRequest struct {
 
 func (x *SubmitAnchorRequest) Reset() {
 	*x = SubmitAnchorRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1838,7 @@ func (x *SubmitAnchorRequest) String() string {
 func (*SubmitAnchorRequest) ProtoMessage() {}
 
 func (x *SubmitAnchorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1851,7 @@ func (x *SubmitAnchorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAnchorRequest.ProtoReflect.Descriptor instead.
 func (*SubmitAnchorRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmitAnchorRequest) GetAnchor() *Anchor {
@@ -1778,7 +1876,7 @@ type SubmitAnchorResponse struct {
 
 func (x *SubmitAnchorResponse) Reset() {
 	*x = SubmitAnchorResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1888,7 @@ func (x *SubmitAnchorResponse) String() string {
 func (*SubmitAnchorResponse) ProtoMessage() {}
 
 func (x *SubmitAnchorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1901,7 @@ func (x *SubmitAnchorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAnchorResponse.ProtoReflect.Descriptor instead.
 func (*SubmitAnchorResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 type GetProofsResponse struct {
@@ -1817,7 +1915,7 @@ type GetProofsResponse struct {
 
 func (x *GetProofsResponse) Reset() {
 	*x = GetProofsResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1927,7 @@ func (x *GetProofsResponse) String() string {
 func (*GetProofsResponse) ProtoMessage() {}
 
 func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1940,7 @@ func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofsResponse.ProtoReflect.Descriptor instead.
 func (*GetProofsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetProofsResponse) GetProofs() []*Proof {
@@ -1880,7 +1978,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1990,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2003,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Proof) GetRelease() *Release {
@@ -1977,7 +2075,7 @@ type OpenRoundRequest struct {
 
 func (x *OpenRoundRequest) Reset() {
 	*x = OpenRoundRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2087,7 @@ func (x *OpenRoundRequest) String() string {
 func (*OpenRoundRequest) ProtoMessage() {}
 
 func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2100,7 @@ func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundRequest.ProtoReflect.Descriptor instead.
 func (*OpenRoundRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenRoundRequest) GetRound() uint64 {
@@ -2037,7 +2135,7 @@ type OpenRoundResponse struct {
 
 func (x *OpenRoundResponse) Reset() {
 	*x = OpenRoundResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2147,7 @@ func (x *OpenRoundResponse) String() string {
 func (*OpenRoundResponse) ProtoMessage() {}
 
 func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2160,7 @@ func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundResponse.ProtoReflect.Descriptor instead.
 func (*OpenRoundResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenRoundResponse) GetBids() []*OpenedBid {
@@ -2097,7 +2195,7 @@ type OpenedBid struct {
 
 func (x *OpenedBid) Reset() {
 	*x = OpenedBid{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2207,7 @@ func (x *OpenedBid) String() string {
 func (*OpenedBid) ProtoMessage() {}
 
 func (x *OpenedBid) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2220,7 @@ func (x *OpenedBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedBid.ProtoReflect.Descriptor instead.
 func (*OpenedBid) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OpenedBid) GetIndex() uint64 {
@@ -2192,7 +2290,7 @@ type RoundSummary struct {
 
 func (x *RoundSummary) Reset() {
 	*x = RoundSummary{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2302,7 @@ func (x *RoundSummary) String() string {
 func (*RoundSummary) ProtoMessage() {}
 
 func (x *RoundSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2315,7 @@ func (x *RoundSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundSummary.ProtoReflect.Descriptor instead.
 func (*RoundSummary) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoundSummary) GetRelease() *Release {
@@ -2281,7 +2379,7 @@ type StreamBidKeysRequest struct {
 
 func (x *StreamBidKeysRequest) Reset() {
 	*x = StreamBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2391,7 @@ func (x *StreamBidKeysRequest) String() string {
 func (*StreamBidKeysRequest) ProtoMessage() {}
 
 func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2404,7 @@ func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamBidKeysRequest) GetRound() uint64 {
@@ -2348,7 +2446,7 @@ type StreamBidKeysResponse struct {
 
 func (x *StreamBidKeysResponse) Reset() {
 	*x = StreamBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2458,7 @@ func (x *StreamBidKeysResponse) String() string {
 func (*StreamBidKeysResponse) ProtoMessage() {}
 
 func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2471,7 @@ func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StreamBidKeysResponse) GetSealedBids() [][]byte {
@@ -2417,7 +2515,7 @@ type GetBidKeysRequest struct {
 
 func (x *GetBidKeysRequest) Reset() {
 	*x = GetBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2527,7 @@ func (x *GetBidKeysRequest) String() string {
 func (*GetBidKeysRequest) ProtoMessage() {}
 
 func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2540,7 @@ func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*GetBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetBidKeysRequest) GetRound() uint64 {
@@ -2476,7 +2574,7 @@ type GetBidKeysResponse struct {
 
 func (x *GetBidKeysResponse) Reset() {
 	*x = GetBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2586,7 @@ func (x *GetBidKeysResponse) String() string {
 func (*GetBidKeysResponse) ProtoMessage() {}
 
 func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2599,7 @@ func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*GetBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetBidKeysResponse) GetKeys() []byte {
@@ -2522,7 +2620,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2632,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2645,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Trader) GetIdentity() []byte {
@@ -2575,7 +2673,7 @@ type EnrollTradersRequest struct {
 
 func (x *EnrollTradersRequest) Reset() {
 	*x = EnrollTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2685,7 @@ func (x *EnrollTradersRequest) String() string {
 func (*EnrollTradersRequest) ProtoMessage() {}
 
 func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2698,7 @@ func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersRequest.ProtoReflect.Descriptor instead.
 func (*EnrollTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EnrollTradersRequest) GetTraders() []*Trader {
@@ -2626,7 +2724,7 @@ type EnrollTradersResponse struct {
 
 func (x *EnrollTradersResponse) Reset() {
 	*x = EnrollTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2736,7 @@ func (x *EnrollTradersResponse) String() string {
 func (*EnrollTradersResponse) ProtoMessage() {}
 
 func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2749,7 @@ func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersResponse.ProtoReflect.Descriptor instead.
 func (*EnrollTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EnrollTradersResponse) GetResult() *ChangeResult {
@@ -2675,7 +2773,7 @@ type ChangeGuard struct {
 
 func (x *ChangeGuard) Reset() {
 	*x = ChangeGuard{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2785,7 @@ func (x *ChangeGuard) String() string {
 func (*ChangeGuard) ProtoMessage() {}
 
 func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2798,7 @@ func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGuard.ProtoReflect.Descriptor instead.
 func (*ChangeGuard) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeGuard) GetChangeId() []byte {
@@ -2731,7 +2829,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2841,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2854,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeResult) GetRevision() uint64 {
@@ -2791,7 +2889,7 @@ type RevokeTradersRequest struct {
 
 func (x *RevokeTradersRequest) Reset() {
 	*x = RevokeTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2901,7 @@ func (x *RevokeTradersRequest) String() string {
 func (*RevokeTradersRequest) ProtoMessage() {}
 
 func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2914,7 @@ func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeTradersRequest) GetIdentities() [][]byte {
@@ -2842,7 +2940,7 @@ type RevokeTradersResponse struct {
 
 func (x *RevokeTradersResponse) Reset() {
 	*x = RevokeTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2952,7 @@ func (x *RevokeTradersResponse) String() string {
 func (*RevokeTradersResponse) ProtoMessage() {}
 
 func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[39]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2965,7 @@ func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokeTradersResponse) GetResult() *ChangeResult {
@@ -2887,7 +2985,7 @@ type ListTradersRequest struct {
 
 func (x *ListTradersRequest) Reset() {
 	*x = ListTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2997,7 @@ func (x *ListTradersRequest) String() string {
 func (*ListTradersRequest) ProtoMessage() {}
 
 func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[40]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3010,7 @@ func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersRequest.ProtoReflect.Descriptor instead.
 func (*ListTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListTradersRequest) GetAfter() []byte {
@@ -2932,7 +3030,7 @@ type ListTradersResponse struct {
 
 func (x *ListTradersResponse) Reset() {
 	*x = ListTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3042,7 @@ func (x *ListTradersResponse) String() string {
 func (*ListTradersResponse) ProtoMessage() {}
 
 func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[41]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3055,7 @@ func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersResponse.ProtoReflect.Descriptor instead.
 func (*ListTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListTradersResponse) GetTraders() []*Trader {
@@ -2980,7 +3078,7 @@ type SetCutoffMarginRequest struct {
 
 func (x *SetCutoffMarginRequest) Reset() {
 	*x = SetCutoffMarginRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[42]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3090,7 @@ func (x *SetCutoffMarginRequest) String() string {
 func (*SetCutoffMarginRequest) ProtoMessage() {}
 
 func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[42]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3103,7 @@ func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginRequest.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetCutoffMarginRequest) GetMarginMs() uint32 {
@@ -3033,7 +3131,7 @@ type SetCutoffMarginResponse struct {
 
 func (x *SetCutoffMarginResponse) Reset() {
 	*x = SetCutoffMarginResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[43]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3143,7 @@ func (x *SetCutoffMarginResponse) String() string {
 func (*SetCutoffMarginResponse) ProtoMessage() {}
 
 func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[43]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3156,7 @@ func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginResponse.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetCutoffMarginResponse) GetMarginMs() uint32 {
@@ -3127,7 +3225,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptR\areceipt\x12!\n" +
 	"\fclosed_round\x18\x02 \x01(\x04R\vclosedRound\x12#\n" +
 	"\rexpired_round\x18\x03 \x01(\x04R\fexpiredRound\x12*\n" +
-	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\xaf\x01\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\xdb\x01\n" +
 	"\x0fListBidsRequest\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
@@ -3135,7 +3233,8 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12$\n" +
-	"\x0ewait_for_close\x18\x05 \x01(\bR\fwaitForClose\"\x91\x02\n" +
+	"\x0ewait_for_close\x18\x05 \x01(\bR\fwaitForClose\x12*\n" +
+	"\x10include_auctions\x18\xc8\x01 \x01(\bR\x0fincludeAuctions\"\xb3\x03\n" +
 	"\x10ListBidsResponse\x12.\n" +
 	"\breceipts\x18\x01 \x03(\v2\x12.tuvalo.v1.ReceiptR\breceipts\x12\x1d\n" +
 	"\n" +
@@ -3145,7 +3244,16 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\fis_last_page\x18\x04 \x01(\bR\n" +
 	"isLastPage\x12#\n" +
 	"\rexpired_round\x18\x05 \x01(\x04R\fexpiredRound\x12H\n" +
-	"\x11incomplete_rounds\x18\x06 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\"N\n" +
+	"\x11incomplete_rounds\x18\x06 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x12,\n" +
+	"\x11includes_auctions\x18\xc8\x01 \x01(\bR\x10includesAuctions\x127\n" +
+	"\x17auction_receipt_indexes\x18\xc9\x01 \x03(\rR\x15auctionReceiptIndexes\x129\n" +
+	"\fauction_gaps\x18\xca\x01 \x03(\v2\x15.tuvalo.v1.AuctionGapR\vauctionGaps\"w\n" +
+	"\n" +
+	"AuctionGap\x12%\n" +
+	"\x0eauction_number\x18\x01 \x01(\x04R\rauctionNumber\x12#\n" +
+	"\rclosing_round\x18\x02 \x01(\x04R\fclosingRound\x12\x1d\n" +
+	"\n" +
+	"is_expired\x18\x03 \x01(\bR\tisExpired\"N\n" +
 	"\x1cGetFirstUnopenedRoundRequest\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"5\n" +
 	"\x1dGetFirstUnopenedRoundResponse\x12\x14\n" +
@@ -3354,7 +3462,7 @@ func file_tuvalo_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(Limit)(0),                            // 0: tuvalo.v1.Limit
 	(RefusalReason)(0),                    // 1: tuvalo.v1.RefusalReason
@@ -3368,132 +3476,134 @@ var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(*LookupBidResponse)(nil),             // 9: tuvalo.v1.LookupBidResponse
 	(*ListBidsRequest)(nil),               // 10: tuvalo.v1.ListBidsRequest
 	(*ListBidsResponse)(nil),              // 11: tuvalo.v1.ListBidsResponse
-	(*GetFirstUnopenedRoundRequest)(nil),  // 12: tuvalo.v1.GetFirstUnopenedRoundRequest
-	(*GetFirstUnopenedRoundResponse)(nil), // 13: tuvalo.v1.GetFirstUnopenedRoundResponse
-	(*BidRoot)(nil),                       // 14: tuvalo.v1.BidRoot
-	(*GetBidRootRequest)(nil),             // 15: tuvalo.v1.GetBidRootRequest
-	(*GetBidRootResponse)(nil),            // 16: tuvalo.v1.GetBidRootResponse
-	(*GetBidHashesRequest)(nil),           // 17: tuvalo.v1.GetBidHashesRequest
-	(*GetBidHashesResponse)(nil),          // 18: tuvalo.v1.GetBidHashesResponse
-	(*MerkleLeaf)(nil),                    // 19: tuvalo.v1.MerkleLeaf
-	(*GetInclusionRequest)(nil),           // 20: tuvalo.v1.GetInclusionRequest
-	(*GetInclusionResponse)(nil),          // 21: tuvalo.v1.GetInclusionResponse
-	(*GetProofsRequest)(nil),              // 22: tuvalo.v1.GetProofsRequest
-	(*SubmitAnchorRequest)(nil),           // 23: tuvalo.v1.SubmitAnchorRequest
-	(*SubmitAnchorResponse)(nil),          // 24: tuvalo.v1.SubmitAnchorResponse
-	(*GetProofsResponse)(nil),             // 25: tuvalo.v1.GetProofsResponse
-	(*Proof)(nil),                         // 26: tuvalo.v1.Proof
-	(*OpenRoundRequest)(nil),              // 27: tuvalo.v1.OpenRoundRequest
-	(*OpenRoundResponse)(nil),             // 28: tuvalo.v1.OpenRoundResponse
-	(*OpenedBid)(nil),                     // 29: tuvalo.v1.OpenedBid
-	(*RoundSummary)(nil),                  // 30: tuvalo.v1.RoundSummary
-	(*StreamBidKeysRequest)(nil),          // 31: tuvalo.v1.StreamBidKeysRequest
-	(*StreamBidKeysResponse)(nil),         // 32: tuvalo.v1.StreamBidKeysResponse
-	(*GetBidKeysRequest)(nil),             // 33: tuvalo.v1.GetBidKeysRequest
-	(*GetBidKeysResponse)(nil),            // 34: tuvalo.v1.GetBidKeysResponse
-	(*Trader)(nil),                        // 35: tuvalo.v1.Trader
-	(*EnrollTradersRequest)(nil),          // 36: tuvalo.v1.EnrollTradersRequest
-	(*EnrollTradersResponse)(nil),         // 37: tuvalo.v1.EnrollTradersResponse
-	(*ChangeGuard)(nil),                   // 38: tuvalo.v1.ChangeGuard
-	(*ChangeResult)(nil),                  // 39: tuvalo.v1.ChangeResult
-	(*RevokeTradersRequest)(nil),          // 40: tuvalo.v1.RevokeTradersRequest
-	(*RevokeTradersResponse)(nil),         // 41: tuvalo.v1.RevokeTradersResponse
-	(*ListTradersRequest)(nil),            // 42: tuvalo.v1.ListTradersRequest
-	(*ListTradersResponse)(nil),           // 43: tuvalo.v1.ListTradersResponse
-	(*SetCutoffMarginRequest)(nil),        // 44: tuvalo.v1.SetCutoffMarginRequest
-	(*SetCutoffMarginResponse)(nil),       // 45: tuvalo.v1.SetCutoffMarginResponse
-	(*timestamppb.Timestamp)(nil),         // 46: google.protobuf.Timestamp
-	(*IncompleteRounds)(nil),              // 47: tuvalo.v1.IncompleteRounds
-	(*Anchor)(nil),                        // 48: tuvalo.v1.Anchor
-	(RoundAnchorStatus)(0),                // 49: tuvalo.v1.RoundAnchorStatus
-	(*Vote)(nil),                          // 50: tuvalo.v1.Vote
-	(*ScheduleRecords)(nil),               // 51: tuvalo.v1.ScheduleRecords
-	(*Release)(nil),                       // 52: tuvalo.v1.Release
-	(*Attestation)(nil),                   // 53: tuvalo.v1.Attestation
-	(*SignedBidSet)(nil),                  // 54: tuvalo.v1.SignedBidSet
+	(*AuctionGap)(nil),                    // 12: tuvalo.v1.AuctionGap
+	(*GetFirstUnopenedRoundRequest)(nil),  // 13: tuvalo.v1.GetFirstUnopenedRoundRequest
+	(*GetFirstUnopenedRoundResponse)(nil), // 14: tuvalo.v1.GetFirstUnopenedRoundResponse
+	(*BidRoot)(nil),                       // 15: tuvalo.v1.BidRoot
+	(*GetBidRootRequest)(nil),             // 16: tuvalo.v1.GetBidRootRequest
+	(*GetBidRootResponse)(nil),            // 17: tuvalo.v1.GetBidRootResponse
+	(*GetBidHashesRequest)(nil),           // 18: tuvalo.v1.GetBidHashesRequest
+	(*GetBidHashesResponse)(nil),          // 19: tuvalo.v1.GetBidHashesResponse
+	(*MerkleLeaf)(nil),                    // 20: tuvalo.v1.MerkleLeaf
+	(*GetInclusionRequest)(nil),           // 21: tuvalo.v1.GetInclusionRequest
+	(*GetInclusionResponse)(nil),          // 22: tuvalo.v1.GetInclusionResponse
+	(*GetProofsRequest)(nil),              // 23: tuvalo.v1.GetProofsRequest
+	(*SubmitAnchorRequest)(nil),           // 24: tuvalo.v1.SubmitAnchorRequest
+	(*SubmitAnchorResponse)(nil),          // 25: tuvalo.v1.SubmitAnchorResponse
+	(*GetProofsResponse)(nil),             // 26: tuvalo.v1.GetProofsResponse
+	(*Proof)(nil),                         // 27: tuvalo.v1.Proof
+	(*OpenRoundRequest)(nil),              // 28: tuvalo.v1.OpenRoundRequest
+	(*OpenRoundResponse)(nil),             // 29: tuvalo.v1.OpenRoundResponse
+	(*OpenedBid)(nil),                     // 30: tuvalo.v1.OpenedBid
+	(*RoundSummary)(nil),                  // 31: tuvalo.v1.RoundSummary
+	(*StreamBidKeysRequest)(nil),          // 32: tuvalo.v1.StreamBidKeysRequest
+	(*StreamBidKeysResponse)(nil),         // 33: tuvalo.v1.StreamBidKeysResponse
+	(*GetBidKeysRequest)(nil),             // 34: tuvalo.v1.GetBidKeysRequest
+	(*GetBidKeysResponse)(nil),            // 35: tuvalo.v1.GetBidKeysResponse
+	(*Trader)(nil),                        // 36: tuvalo.v1.Trader
+	(*EnrollTradersRequest)(nil),          // 37: tuvalo.v1.EnrollTradersRequest
+	(*EnrollTradersResponse)(nil),         // 38: tuvalo.v1.EnrollTradersResponse
+	(*ChangeGuard)(nil),                   // 39: tuvalo.v1.ChangeGuard
+	(*ChangeResult)(nil),                  // 40: tuvalo.v1.ChangeResult
+	(*RevokeTradersRequest)(nil),          // 41: tuvalo.v1.RevokeTradersRequest
+	(*RevokeTradersResponse)(nil),         // 42: tuvalo.v1.RevokeTradersResponse
+	(*ListTradersRequest)(nil),            // 43: tuvalo.v1.ListTradersRequest
+	(*ListTradersResponse)(nil),           // 44: tuvalo.v1.ListTradersResponse
+	(*SetCutoffMarginRequest)(nil),        // 45: tuvalo.v1.SetCutoffMarginRequest
+	(*SetCutoffMarginResponse)(nil),       // 46: tuvalo.v1.SetCutoffMarginResponse
+	(*timestamppb.Timestamp)(nil),         // 47: google.protobuf.Timestamp
+	(*IncompleteRounds)(nil),              // 48: tuvalo.v1.IncompleteRounds
+	(*Anchor)(nil),                        // 49: tuvalo.v1.Anchor
+	(RoundAnchorStatus)(0),                // 50: tuvalo.v1.RoundAnchorStatus
+	(*Vote)(nil),                          // 51: tuvalo.v1.Vote
+	(*ScheduleRecords)(nil),               // 52: tuvalo.v1.ScheduleRecords
+	(*Release)(nil),                       // 53: tuvalo.v1.Release
+	(*Attestation)(nil),                   // 54: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),                  // 55: tuvalo.v1.SignedBidSet
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: tuvalo.v1.SubmitBidsRequest.positions:type_name -> tuvalo.v1.BidPosition
 	5,  // 1: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
 	6,  // 2: tuvalo.v1.Verdict.receipt:type_name -> tuvalo.v1.Receipt
 	7,  // 3: tuvalo.v1.Verdict.refusal:type_name -> tuvalo.v1.Refusal
-	46, // 4: tuvalo.v1.Receipt.received_at:type_name -> google.protobuf.Timestamp
+	47, // 4: tuvalo.v1.Receipt.received_at:type_name -> google.protobuf.Timestamp
 	1,  // 5: tuvalo.v1.Refusal.reason:type_name -> tuvalo.v1.RefusalReason
 	0,  // 6: tuvalo.v1.Refusal.limit:type_name -> tuvalo.v1.Limit
 	6,  // 7: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
 	6,  // 8: tuvalo.v1.ListBidsResponse.receipts:type_name -> tuvalo.v1.Receipt
-	47, // 9: tuvalo.v1.ListBidsResponse.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
-	46, // 10: tuvalo.v1.GetFirstUnopenedRoundRequest.time:type_name -> google.protobuf.Timestamp
-	14, // 11: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
-	14, // 12: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
-	19, // 13: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
-	48, // 14: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
-	49, // 15: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	50, // 16: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
-	48, // 17: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
-	26, // 18: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	51, // 19: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
-	52, // 20: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	53, // 21: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	53, // 22: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	48, // 23: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
-	14, // 24: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
-	48, // 25: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
-	49, // 26: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	50, // 27: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
-	29, // 28: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	30, // 29: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	46, // 30: tuvalo.v1.OpenedBid.received_at:type_name -> google.protobuf.Timestamp
-	52, // 31: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	14, // 32: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	54, // 33: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	48, // 34: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	49, // 35: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	50, // 36: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
-	30, // 37: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	35, // 38: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	38, // 39: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	39, // 40: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	38, // 41: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	39, // 42: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	35, // 43: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	2,  // 44: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	8,  // 45: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	10, // 46: tuvalo.v1.BidService.ListBids:input_type -> tuvalo.v1.ListBidsRequest
-	12, // 47: tuvalo.v1.BidService.GetFirstUnopenedRound:input_type -> tuvalo.v1.GetFirstUnopenedRoundRequest
-	20, // 48: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	15, // 49: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	17, // 50: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
-	22, // 51: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	23, // 52: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
-	27, // 53: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	31, // 54: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	33, // 55: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	36, // 56: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	40, // 57: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	42, // 58: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	44, // 59: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	4,  // 60: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	9,  // 61: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	11, // 62: tuvalo.v1.BidService.ListBids:output_type -> tuvalo.v1.ListBidsResponse
-	13, // 63: tuvalo.v1.BidService.GetFirstUnopenedRound:output_type -> tuvalo.v1.GetFirstUnopenedRoundResponse
-	21, // 64: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	16, // 65: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	18, // 66: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
-	25, // 67: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	24, // 68: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
-	28, // 69: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	32, // 70: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	34, // 71: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	37, // 72: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	41, // 73: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	43, // 74: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	45, // 75: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	60, // [60:76] is the sub-list for method output_type
-	44, // [44:60] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	48, // 9: tuvalo.v1.ListBidsResponse.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
+	12, // 10: tuvalo.v1.ListBidsResponse.auction_gaps:type_name -> tuvalo.v1.AuctionGap
+	47, // 11: tuvalo.v1.GetFirstUnopenedRoundRequest.time:type_name -> google.protobuf.Timestamp
+	15, // 12: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
+	15, // 13: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
+	20, // 14: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
+	49, // 15: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
+	50, // 16: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	51, // 17: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
+	49, // 18: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
+	27, // 19: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
+	52, // 20: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
+	53, // 21: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	54, // 22: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	54, // 23: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	49, // 24: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	15, // 25: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
+	49, // 26: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
+	50, // 27: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	51, // 28: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
+	30, // 29: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	31, // 30: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	47, // 31: tuvalo.v1.OpenedBid.received_at:type_name -> google.protobuf.Timestamp
+	53, // 32: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	15, // 33: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	55, // 34: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	49, // 35: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	50, // 36: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	51, // 37: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
+	31, // 38: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	36, // 39: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	39, // 40: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	40, // 41: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	39, // 42: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	40, // 43: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	36, // 44: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	2,  // 45: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	8,  // 46: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	10, // 47: tuvalo.v1.BidService.ListBids:input_type -> tuvalo.v1.ListBidsRequest
+	13, // 48: tuvalo.v1.BidService.GetFirstUnopenedRound:input_type -> tuvalo.v1.GetFirstUnopenedRoundRequest
+	21, // 49: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	16, // 50: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	18, // 51: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
+	23, // 52: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	24, // 53: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
+	28, // 54: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	32, // 55: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	34, // 56: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	37, // 57: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	41, // 58: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	43, // 59: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	45, // 60: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	4,  // 61: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	9,  // 62: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	11, // 63: tuvalo.v1.BidService.ListBids:output_type -> tuvalo.v1.ListBidsResponse
+	14, // 64: tuvalo.v1.BidService.GetFirstUnopenedRound:output_type -> tuvalo.v1.GetFirstUnopenedRoundResponse
+	22, // 65: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	17, // 66: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	19, // 67: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
+	26, // 68: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	25, // 69: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
+	29, // 70: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	33, // 71: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	35, // 72: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	38, // 73: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	42, // 74: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	44, // 75: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	46, // 76: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	61, // [61:77] is the sub-list for method output_type
+	45, // [45:61] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }
@@ -3514,7 +3624,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_gateway_proto_rawDesc), len(file_tuvalo_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -12,9 +12,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlist"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // listService is the part of BidService that gives a trader the receipts of its own bids.
@@ -50,14 +50,22 @@ func (s *listService) ListBids(ctx context.Context, request *connect.Request[tuv
 		}
 		var page bidlist.Page
 		err = s.barrier.ConfirmReceipts(ctx, func() (_ []network.Round, err error) {
-			page, err = s.lister.ReadPage(ctx, trader, start, includesOpen)
-			return convert.Map(page.Receipts, func(receipt proof.Receipt) network.Round { return receipt.Round }), err
+			page, err = s.lister.ReadPage(ctx, trader, start, bidlist.Selection{IncludesOpen: includesOpen, IncludesAuctions: request.Msg.GetIncludeAuctions()})
+			return page.SetKeys, err
 		})
 		if err != nil {
 			return nil, err
 		}
-		s.signer.signReceipts(page.Receipts, s.signer.marketID, rosterVersion, true)
+		auctionIndexes, err := s.signPage(page, rosterVersion)
+		var gaps []*tuvalov1.AuctionGap
+		if err == nil && request.Msg.GetIncludeAuctions() {
+			gaps, err = s.listAuctionGaps(ctx, start, page, includesOpen)
+		}
+		if err != nil {
+			return nil, err
+		}
 		return &tuvalov1.ListBidsResponse{
+			IncludesAuctions: request.Msg.GetIncludeAuctions(), AuctionReceiptIndexes: auctionIndexes, AuctionGaps: gaps,
 			Receipts: convert.Map(page.Receipts, convert.EncodeReceipt), NextRound: uint64(page.Next.Round), NextIndex: page.Next.Index,
 			IsLastPage: page.IsLast && includesOpen, ExpiredRound: uint64(page.ExpiredThrough),
 			IncompleteRounds: convert.Map(page.IncompleteRounds, func(marked roundset.Range) *tuvalov1.IncompleteRounds {
@@ -65,4 +73,47 @@ func (s *listService) ListBids(ctx context.Context, request *connect.Request[tuv
 			}),
 		}, nil
 	})
+}
+
+// signPage makes one signature for each run of receipts that belong to the rounds, or to one auction.
+func (s *listService) signPage(page bidlist.Page, rosterVersion uint64) (auctionIndexes []uint32, _ error) {
+	first := 0
+	for index, key := range page.SetKeys {
+		if setkey.IsAuction(key) {
+			auctionIndexes = append(auctionIndexes, uint32(index))
+		}
+		if end := index + 1; end == len(page.SetKeys) || setkey.GetNumber(page.SetKeys[end]) != setkey.GetNumber(key) {
+			signingID, err := s.signer.auctions.FindSigningID(key)
+			if err != nil {
+				return nil, err
+			}
+			s.signer.signReceipts(page.Receipts[first:end], signingID, rosterVersion, true)
+			first = end
+		}
+	}
+	return auctionIndexes, nil
+}
+
+func (s *listService) listAuctionGaps(ctx context.Context, start bidlist.Cursor, page bidlist.Page, includesOpen bool) (gaps []*tuvalov1.AuctionGap, _ error) {
+	addGap := func(key network.Round, isExpired bool) {
+		gaps = append(gaps, &tuvalov1.AuctionGap{AuctionNumber: uint64(setkey.GetNumber(key)), ClosingRound: uint64(setkey.GetRound(key)), IsExpired: isExpired})
+	}
+	for _, key := range page.ExpiredSets {
+		addGap(key, true)
+	}
+	rounds := roundset.New(start.Round, page.Next.Round-1)
+	if page.IsLast && includesOpen {
+		rounds = roundset.New(start.Round, setkey.MaxRound)
+	}
+	// A mark may cover every key that an auction could have, so only the auction log shows which sets exist.
+	marked := setkey.SelectAuctions(s.barrier.GetIncompleteRounds()).Intersect(setkey.AddAuctions(rounds))
+	if len(marked) == 0 {
+		return gaps, nil
+	} else if err := s.signer.auctions.WaitCurrent(ctx); err != nil {
+		return nil, err
+	}
+	for key := range s.signer.auctions.ListSets(rounds).Intersect(marked).All() {
+		addGap(key, false)
+	}
+	return gaps, nil
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,12 +33,15 @@ const (
 	maxPause = time.Second
 	// queueCount queues take turns. Enrolled traders are spread over all but the first.
 	queueCount = 256
+	// indexBits is the size of the part of Cursor.Index that counts the bids of one set.
+	indexBits = 40
 )
 
 // cacheLimits is in bids, which take 4 bytes each.
 var cacheLimits = costcache.Limits{Count: 64, IdleSize: 1 << 18, Size: 1 << 22}
 
-// Cursor is an index in the order of a round.
+// Cursor is an index in the order of a round. The round's own bids are followed by those of each auction that
+// closes with it, whose number is in the bits of Index above indexBits.
 type Cursor struct {
 	Round network.Round
 	Index uint64
@@ -52,7 +56,12 @@ type Page struct {
 	IsLast           bool
 	ExpiredThrough   network.Round
 	IncompleteRounds roundset.Set
+	// SetKeys is indexed like Receipts. ExpiredSets has the keys of the auctions' sets after ExpiredThrough whose bids have expired.
+	SetKeys, ExpiredSets []network.Round
 }
+
+// Selection says which bids a page has beside those of closed rounds.
+type Selection struct{ IncludesOpen, IncludesAuctions bool }
 
 // Lister is safe for concurrent use.
 type Lister struct {
@@ -81,8 +90,8 @@ func New(log *bidlog.Log) *Lister {
 
 func getPrefix(trader *network.Identity) uint32 { return binary.BigEndian.Uint32(trader[:]) }
 
-// ReadPage is linearizable. Unless includesOpen is set, the page ends with the last closed round at the latest.
-func (l *Lister) ReadPage(ctx context.Context, trader network.Identity, start Cursor, includesOpen bool) (Page, error) {
+// ReadPage is linearizable. Unless selection includes the open rounds, the page ends with the last closed round at the latest.
+func (l *Lister) ReadPage(ctx context.Context, trader network.Identity, start Cursor, selection Selection) (Page, error) {
 	if err := l.log.WaitCurrent(ctx); err != nil {
 		return Page{}, err
 	}
@@ -94,14 +103,14 @@ func (l *Lister) ReadPage(ctx context.Context, trader network.Identity, start Cu
 	}(time.Now())
 	for {
 		// A round can expire while the page is read. The next attempt names it instead.
-		if page, err := l.scanPage(trader, start, includesOpen); !errors.Is(err, bidlog.ErrExpired) || ctx.Err() != nil {
+		if page, err := l.scanPage(trader, start, selection); !errors.Is(err, bidlog.ErrExpired) || ctx.Err() != nil {
 			return page, err
 		}
 	}
 }
 
 // scanPage requires reading.
-func (l *Lister) scanPage(trader network.Identity, start Cursor, includesOpen bool) (Page, error) {
+func (l *Lister) scanPage(trader network.Identity, start Cursor, selection Selection) (Page, error) {
 	// The open rounds are read before the progress, so a round that closes in between is in both.
 	loadCount := l.log.GetLoadCount()
 	open, err := l.log.ListRoundsAtRisk()
@@ -110,17 +119,35 @@ func (l *Lister) scanPage(trader network.Identity, start Cursor, includesOpen bo
 	}
 	progress := l.log.GetProgress()
 	rounds := roundset.New(1, progress.ClosedThrough)
-	if includesOpen {
+	if selection.IncludesOpen {
 		rounds = rounds.Union(setkey.SelectRounds(open))
 	}
-	if start.Round <= progress.ExpiredThrough {
-		start = Cursor{Round: progress.ExpiredThrough + 1}
+	firstRetained := max(start.Round, progress.ExpiredThrough+1)
+	reader := pageReader{Lister: l, trader: trader, loadCount: loadCount, firstRetained: firstRetained, page: Page{Next: start}}
+	var expiredSets []network.Round
+	if selection.IncludesAuctions {
+		// The sets are read after the progress, so they include every one that has closed in it.
+		if reader.auctionSets, expiredSets, err = l.log.ListAuctionSetsWithBids(firstRetained); err != nil {
+			return Page{}, err
+		}
 	}
-	reader := pageReader{Lister: l, trader: trader, loadCount: loadCount, page: Page{Next: start, ExpiredThrough: progress.ExpiredThrough}}
-	if err := reader.readRounds(rounds.Subtract(roundset.New(1, start.Round-1))); err != nil {
+	var closingRounds []network.Round
+	for _, key := range slices.Concat(reader.auctionSets, expiredSets) {
+		if round := setkey.GetRound(key); round >= start.Round && (selection.IncludesOpen || progress.IsClosed(key)) {
+			closingRounds = append(closingRounds, round)
+		}
+	}
+	if err := reader.readRounds(rounds.Subtract(roundset.New(1, firstRetained-1)).Union(roundset.CollectRounds(closingRounds))); err != nil {
 		return Page{}, err
 	}
-	reader.page.IncompleteRounds = l.log.GetIncompleteRounds().Intersect(roundset.New(start.Round, reader.page.Next.Round-1))
+	page := &reader.page
+	if page.IsLast && page.Next.Round < firstRetained {
+		page.Next = Cursor{Round: firstRetained}
+	}
+	// A page names the gaps before the round in which it ends.
+	page.ExpiredThrough = min(progress.ExpiredThrough, page.Next.Round-1)
+	page.IncompleteRounds = l.log.GetIncompleteRounds().Intersect(roundset.New(firstRetained, page.Next.Round-1))
+	page.ExpiredSets = slices.DeleteFunc(expiredSets, func(key network.Round) bool { return setkey.GetRound(key) >= page.Next.Round })
 	if l.log.GetLoadCount() != loadCount {
 		return Page{}, bidlog.ErrStateReplaced
 	}
@@ -145,8 +172,15 @@ type pageReader struct {
 	*Lister
 	trader    network.Identity
 	loadCount uint64
-	page      Page
-	cost      int
+	// firstRetained is the first round whose own bids are read. auctionSets has ascending keys.
+	firstRetained network.Round
+	auctionSets   []network.Round
+	page          Page
+	cost          int
+}
+
+func (r *pageReader) isFull() bool {
+	return r.cost >= pageBudget || len(r.page.Receipts) == MaxPageBids
 }
 
 func (r *pageReader) readRounds(rounds roundset.Set) error {
@@ -154,7 +188,7 @@ func (r *pageReader) readRounds(rounds roundset.Set) error {
 		if round > r.page.Next.Round {
 			r.page.Next = Cursor{Round: round}
 		}
-		if r.cost >= pageBudget || len(r.page.Receipts) == MaxPageBids {
+		if r.isFull() {
 			return nil
 		}
 		if err := r.readRound(round); err != nil || r.page.Next.Round == round {
@@ -166,40 +200,64 @@ func (r *pageReader) readRounds(rounds roundset.Set) error {
 }
 
 func (r *pageReader) readRound(round network.Round) error {
-	bidCount, err := r.log.ReadBidCount(round)
+	first, _ := slices.BinarySearch(r.auctionSets, setkey.Make(0, round))
+	end, _ := slices.BinarySearch(r.auctionSets, setkey.Make(0, round+1))
+	keys := r.auctionSets[first:end]
+	if round >= r.firstRetained {
+		keys = append([]network.Round{round}, keys...)
+	}
+	for _, key := range keys {
+		number := uint64(setkey.GetNumber(key))
+		if number < r.page.Next.Index>>indexBits {
+			continue
+		}
+		base := number << indexBits
+		if r.page.Next.Index = max(r.page.Next.Index, base); r.isFull() {
+			return nil
+		}
+		next := r.page.Next.Index - base
+		bidCount, err := r.log.ReadBidCount(key)
+		if r.cost += roundCost; err == nil && next < bidCount {
+			err = r.readSet(key, &next, bidCount)
+		}
+		if r.page.Next.Index = base + next; err != nil || next < bidCount {
+			return err
+		}
+	}
+	r.page.Next = Cursor{Round: round + 1}
+	return nil
+}
+
+// readSet moves next past the bids that it has read of the set with key.
+func (r *pageReader) readSet(key network.Round, next *uint64, bidCount uint64) (err error) {
 	var indexes []uint64
-	if r.cost += roundCost; err == nil && r.page.Next.Index < bidCount {
-		r.prefixes.Use(cacheKey{round, r.loadCount}, bidCount, bidCount, cacheLimits, func(prefixes *[]uint32) {
-			indexes, err = r.findIndexes(round, prefixes, bidCount)
-		})
-	}
-	if r.page.Next.Index >= bidCount {
-		r.page.Next = Cursor{Round: round + 1}
-	}
+	r.prefixes.Use(cacheKey{key, r.loadCount}, bidCount, bidCount, cacheLimits, func(prefixes *[]uint32) {
+		indexes, err = r.findIndexes(key, next, prefixes, bidCount)
+	})
 	if err != nil || len(indexes) == 0 {
 		return err
 	}
-	bodies, err := r.log.ReadBodies(round, indexes)
+	bodies, err := r.log.ReadBodies(key, indexes)
 	if err != nil {
 		return err
 	}
 	for _, body := range bodies {
 		sealed, err := bid.Parse(body.Sealed)
 		if err != nil {
-			return fmt.Errorf("read a bid of round %d: %w", round, err)
+			return fmt.Errorf("read a bid of %s: %w", setkey.Describe(key), err)
 		}
 		if r.cost += len(body.Sealed); sealed.Trader == r.trader {
 			receipt := proof.NewReceipt(sealed)
 			receipt.ReceivedAt = body.ReceivedAt
-			r.page.Receipts = append(r.page.Receipts, receipt)
+			r.page.Receipts, r.page.SetKeys = append(r.page.Receipts, receipt), append(r.page.SetKeys, key)
 		}
 	}
 	return nil
 }
 
 // findIndexes returns the next bids of round whose prefix is the trader's. It extends prefixes if it reads the bids that follow them.
-func (r *pageReader) findIndexes(round network.Round, prefixes *[]uint32, bidCount uint64) (indexes []uint64, err error) {
-	next, ownPrefix := &r.page.Next.Index, getPrefix(&r.trader)
+func (r *pageReader) findIndexes(round network.Round, next *uint64, prefixes *[]uint32, bidCount uint64) (indexes []uint64, err error) {
+	ownPrefix := getPrefix(&r.trader)
 	visitBid := func(prefix uint32, cost int) (hasRoom bool) {
 		if prefix == ownPrefix {
 			indexes = append(indexes, *next)

@@ -2,6 +2,7 @@ package bidlist
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,13 +11,19 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-func storeBids(cluster *bidlogtest.Cluster, trader string, round network.Round, bidCount, payloadSize int) (receipts []proof.Receipt) {
-	encapsulation := cluster.NewSealer(round).Encapsulate(cluster.EnrollTrader(trader, 0))
+func storeBids(cluster *bidlogtest.Cluster, trader string, round network.Round, bidCount, payloadSize int) []proof.Receipt {
+	return storeSealedBids(cluster, trader, cluster.NewSealer(round), bidCount, payloadSize)
+}
+
+func storeSealedBids(cluster *bidlogtest.Cluster, trader string, sealer *bid.Sealer, bidCount, payloadSize int) (receipts []proof.Receipt) {
+	encapsulation := sealer.Encapsulate(cluster.EnrollTrader(trader, 0))
 	var bids []*bidlog.Submission
 	for index := range bidCount {
 		bids = append(bids, cluster.Seal(encapsulation, bid.NewID(), make([]byte, payloadSize)))
@@ -29,7 +36,7 @@ func storeBids(cluster *bidlogtest.Cluster, trader string, round network.Round, 
 func listAll(t *testing.T, lister *Lister, trader network.Identity, first network.Round, includesOpen bool) (receipts []proof.Receipt, pageCount int) {
 	for page := (Page{Next: Cursor{Round: first}}); !page.IsLast; pageCount++ {
 		var err error
-		page, err = lister.ReadPage(t.Context(), trader, page.Next, includesOpen)
+		page, err = lister.ReadPage(t.Context(), trader, page.Next, Selection{IncludesOpen: includesOpen, IncludesAuctions: true})
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(page.Receipts), MaxPageBids)
 		receipts = append(receipts, page.Receipts...)
@@ -78,10 +85,10 @@ func TestPageNamesExpiredAndIncompleteRounds(t *testing.T) {
 	cluster.CloseRounds(30, 30)
 	expireRounds(t, cluster)
 	require.NoError(t, log.MarkRounds(t.Context(), roundset.New(29, 40)))
-	page, err := New(log).ReadPage(t.Context(), expected[0].Trader, Cursor{Round: 1}, true)
+	page, err := New(log).ReadPage(t.Context(), expected[0].Trader, Cursor{Round: 1}, Selection{IncludesOpen: true})
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, page.ExpiredThrough, network.Round(2))
-	require.Equal(t, Page{expected, Cursor{Round: 41}, true, page.ExpiredThrough, roundset.New(29, 40)}, page)
+	require.Equal(t, Page{expected, Cursor{Round: 41}, true, page.ExpiredThrough, roundset.New(29, 40), []network.Round{29}, nil}, page)
 }
 
 func TestRoundsThatExpireDuringAPageAreNamed(t *testing.T) {
@@ -98,8 +105,37 @@ func TestRoundsThatExpireDuringAPageAreNamed(t *testing.T) {
 			require.NoError(t, replica.WaitCurrent(t.Context()))
 		}
 	}
-	page, err := New(replica.Log).ReadPage(t.Context(), expected[0].Trader, Cursor{Round: 1}, true)
+	page, err := New(replica.Log).ReadPage(t.Context(), expected[0].Trader, Cursor{Round: 1}, Selection{IncludesOpen: true})
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, page.ExpiredThrough, network.Round(2))
 	require.Equal(t, expected, page.Receipts)
+}
+
+func TestPagesHaveTheBidsOfAuctionsUntilTheseExpire(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	log := cluster.Leader.Log
+	storeAuctionBids := func(number auction.Number, round network.Round, bidCount int) []proof.Receipt {
+		return storeSealedBids(cluster, "own", cluster.NewAuctionSealer(number, round), bidCount, 0)
+	}
+	ofRound, cancelled := storeBids(cluster, "own", 2, MaxPageBids, 0), storeAuctionBids(3, 900, 1)
+	closed := slices.Concat(storeAuctionBids(1, 2, MaxPageBids+1), storeAuctionBids(2, 2, 1))
+	trader := ofRound[0].Trader
+	cluster.CloseRounds(2, 2)
+	require.NoError(t, log.EndAuctions(t.Context(), []auction.Number{3}))
+	receipts, _ := listAll(t, New(log), trader, 1, true)
+	require.Equal(t, slices.Concat(ofRound, closed, cancelled), receipts)
+	receipts, _ = listAll(t, New(log), trader, 1, false)
+	require.Equal(t, slices.Concat(ofRound, closed), receipts)
+
+	cluster.CloseRounds(30, 30)
+	expireRounds(t, cluster)
+	require.NoError(t, log.ExpireAuction(t.Context(), bidlog.RetainedAuction{Number: 3, SetKeys: []network.Round{setkey.Make(3, 900)}}))
+	selection := Selection{IncludesOpen: true, IncludesAuctions: true}
+	first, err := New(log).ReadPage(t.Context(), trader, Cursor{Round: 1}, selection)
+	require.NoError(t, err)
+	last, err := New(log).ReadPage(t.Context(), trader, first.Next, selection)
+	require.NoError(t, err)
+	require.Equal(t, closed, slices.Concat(first.Receipts, last.Receipts), "an auction outlasts the bids of its closing round")
+	require.Equal(t, []network.Round{1, log.GetProgress().ExpiredThrough}, []network.Round{first.ExpiredThrough, last.ExpiredThrough})
+	require.Equal(t, []network.Round{setkey.Make(3, 900)}, slices.Concat(first.ExpiredSets, last.ExpiredSets))
 }

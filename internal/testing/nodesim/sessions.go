@@ -70,7 +70,9 @@ func (s *simulation) checkSession(ctx context.Context, connection *client.Client
 	listIndexes := map[bid.ID]int{}
 	for receipt, err := range connection.ListBids(ctx, trader, client.ListOptions{FirstRound: bids[0].round}) {
 		if gap, isGap := errors.AsType[*client.ListGapError](err); isGap {
-			gaps = gaps.Union(roundset.New(gap.FirstRound, gap.LastRound))
+			if gap.AuctionNumber == 0 {
+				gaps = gaps.Union(roundset.New(gap.FirstRound, gap.LastRound))
+			}
 		} else if err != nil {
 			return err
 		} else {

@@ -348,11 +348,12 @@ export class Client {
   /**
    * Yields the verified receipt of each of the trader's bids from round `from` on, by round and then in the round's order.
    * It has every bid that was acknowledged before the call, or yields a gap for its round. The timeout applies to each page.
+   * The bids of an auction follow those of their closing round. Their receipts have an `auctionIdentity`, and the auction's number as their `epoch`.
    */
   async *listBids(trader: TraderKey, from: RoundOrTime, { follow = false, timeoutMs = follow ? Infinity : undefined, signal }: ListOptions = {}): AsyncGenerator<ListEntry, void> {
     for (let next: ListCursor | undefined = { round: this.#resolveRound(from), index: 0n }; next; ) {
       const start: ListCursor = next;
-      const page: BidPage = await this.#run({ timeoutMs, signal }, (scope) => fetchBidPage(this.#nodes, scope, trader, start, follow));
+      const page: BidPage = await this.#run({ timeoutMs, signal }, (scope) => fetchBidPage(this.#nodes, this.#auctions, scope, trader, start, follow));
       yield* page.entries;
       next = page.next;
     }

@@ -39,6 +39,9 @@ test("a trader bids through a postponement, and a cancelled auction takes no bid
   await assert.rejects(client.verifyReceipt({ ...receipts[0], auctionIdentity: undefined }, OPTIONS), VerificationError);
   const [stored, halted, cancelled] = await Promise.all(["a", "b", "c"].map((payload) => client.sealAuctionBid(trader, dropped, payload, OPTIONS)));
   await client.submit(stored, OPTIONS);
+  const listed = [];
+  for await (const entry of new Client(devnet.networkFile).listBids(trader, 1, OPTIONS)) listed.push(entry);
+  assert.deepEqual(listed.map(({ receipt }) => [receipt.bidHash, receipt.auctionIdentity]), [[bids[0].hash, created.identity], [bids[1].hash, created.identity], [stored.hash, dropped.identity]]);
   await runAuction("halt dropped");
   await assert.rejects(client.submit(halted, OPTIONS), { reason: "auction_halted" });
   await runAuction("cancel dropped");

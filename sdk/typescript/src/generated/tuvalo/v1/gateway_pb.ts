@@ -20,7 +20,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/gateway.proto.
  */
 export const file_tuvalo_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxIogBChFTdWJtaXRCaWRzUmVxdWVzdBIMCgRiaWRzGAEgAygMEhwKFGFjY2VwdF9yZWNlaXB0X3BhdGhzGAIgASgIEikKCXBvc2l0aW9ucxhkIAMoCzIWLnR1dmFsby52MS5CaWRQb3NpdGlvbhIcChNpbmNsdWRlX3JlY2VpdmVkX2F0GJYBIAEoCCJGCgtCaWRQb3NpdGlvbhISCgpzZXNzaW9uX2lkGAEgASgGEg4KBm51bWJlchgCIAEoBBITCgtwcmVkZWNlc3NvchgDIAEoBCKPAQoSU3VibWl0Qmlkc1Jlc3BvbnNlEiQKCHZlcmRpY3RzGAEgAygLMhIudHV2YWxvLnYxLlZlcmRpY3QSGQoRaW5jb21wbGV0ZV9yb3VuZHMYKCADKAQSEgoKaXNfb3JkZXJlZBhkIAEoCBIkChtpbmNvbXBsZXRlX2F1Y3Rpb25fdmVyZGljdHMYyAEgAygNImIKB1ZlcmRpY3QSJQoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0SAASJQoHcmVmdXNhbBgCIAEoCzISLnR1dmFsby52MS5SZWZ1c2FsSABCCQoHb3V0Y29tZSLVAQoHUmVjZWlwdBINCgVyb3VuZBgBIAEoBBINCgVlcG9jaBgCIAEoBBIOCgZ0cmFkZXIYAyABKAwSDgoGYmlkX2lkGAQgASgMEhAKCGJpZF9oYXNoGAUgASgMEg8KB2dhdGV3YXkYBiABKAwSFgoOcm9zdGVyX3ZlcnNpb24YByABKAQSEQoJc2lnbmF0dXJlGAggASgMEgwKBHBhdGgYCSABKAwSMAoLcmVjZWl2ZWRfYXQYlgEgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCKDAQoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEEh8KBWxpbWl0GAQgASgOMhAudHV2YWxvLnYxLkxpbWl0InUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwSHAoTaW5jbHVkZV9yZWNlaXZlZF9hdBiWASABKAgSEAoHYXVjdGlvbhjIASABKAkigAEKEUxvb2t1cEJpZFJlc3BvbnNlEiMKB3JlY2VpcHQYASABKAsyEi50dXZhbG8udjEuUmVjZWlwdBIUCgxjbG9zZWRfcm91bmQYAiABKAQSFQoNZXhwaXJlZF9yb3VuZBgDIAEoBBIZChBhdWN0aW9uX2lkZW50aXR5GMgBIAEoDCJ2Cg9MaXN0Qmlkc1JlcXVlc3QSDgoGdHJhZGVyGAEgASgMEhMKC2ZpcnN0X3JvdW5kGAIgASgEEhMKC2ZpcnN0X2luZGV4GAMgASgEEhEKCXNpZ25hdHVyZRgEIAEoDBIWCg53YWl0X2Zvcl9jbG9zZRgFIAEoCCLFAQoQTGlzdEJpZHNSZXNwb25zZRIkCghyZWNlaXB0cxgBIAMoCzISLnR1dmFsby52MS5SZWNlaXB0EhIKCm5leHRfcm91bmQYAiABKAQSEgoKbmV4dF9pbmRleBgDIAEoBBIUCgxpc19sYXN0X3BhZ2UYBCABKAgSFQoNZXhwaXJlZF9yb3VuZBgFIAEoBBI2ChFpbmNvbXBsZXRlX3JvdW5kcxgGIAMoCzIbLnR1dmFsby52MS5JbmNvbXBsZXRlUm91bmRzIkgKHEdldEZpcnN0VW5vcGVuZWRSb3VuZFJlcXVlc3QSKAoEdGltZRgBIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAiLgodR2V0Rmlyc3RVbm9wZW5lZFJvdW5kUmVzcG9uc2USDQoFcm91bmQYASABKAQikAEKB0JpZFJvb3QSDQoFcm91bmQYASABKAQSEQoJYmlkX2NvdW50GAIgASgEEgwKBHJvb3QYAyABKAwSDwoHZ2F0ZXdheRgEIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgFIAEoBBIRCglzaWduYXR1cmUYBiABKAwSGQoRbWF5X2JlX2luY29tcGxldGUYByABKAgiNAoRR2V0QmlkUm9vdFJlcXVlc3QSDQoFcm91bmQYASABKAQSEAoHYXVjdGlvbhjIASABKAkiUQoSR2V0QmlkUm9vdFJlc3BvbnNlEiAKBHJvb3QYASABKAsyEi50dXZhbG8udjEuQmlkUm9vdBIZChBhdWN0aW9uX2lkZW50aXR5GMgBIAEoDCJLChNHZXRCaWRIYXNoZXNSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEhMKC2ZpcnN0X2luZGV4GAIgASgEEhAKB2F1Y3Rpb24YyAEgASgJIkUKFEdldEJpZEhhc2hlc1Jlc3BvbnNlEhIKCmJpZF9oYXNoZXMYASADKAwSGQoQYXVjdGlvbl9pZGVudGl0eRjIASABKAwiOwoKTWVya2xlTGVhZhINCgVpbmRleBgBIAEoBBIQCghiaWRfaGFzaBgCIAEoDBIMCgRwYXRoGAMgAygMImcKE0dldEluY2x1c2lvblJlcXVlc3QSDQoFcm91bmQYASABKAQSEAoIYmlkX2hhc2gYAiABKAwSHQoVaW5jbHVkZV9hbmNob3Jfc3RhdHVzGAMgASgIEhAKB2F1Y3Rpb24YyAEgASgJIoYCChRHZXRJbmNsdXNpb25SZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSJQoGbGVhdmVzGAIgAygLMhUudHV2YWxvLnYxLk1lcmtsZUxlYWYSIQoGYW5jaG9yGAMgASgLMhEudHV2YWxvLnYxLkFuY2hvchIQCghiaWRfaGFzaBgEIAEoDBIzCg1hbmNob3Jfc3RhdHVzGAUgASgOMhwudHV2YWxvLnYxLlJvdW5kQW5jaG9yU3RhdHVzEiAKB2RlbmlhbHMYBiADKAsyDy50dXZhbG8udjEuVm90ZRIZChBhdWN0aW9uX2lkZW50aXR5GMgBIAEoDCKnAQoQR2V0UHJvb2ZzUmVxdWVzdBITCgtmaXJzdF9yb3VuZBgBIAEoBBINCgVjb3VudBgCIAEoDRIiChppbmNsdWRlX2xhdGVyX2F0dGVzdGF0aW9ucxgDIAEoCBIVCg1vbWl0X2JpZF9zZXRzGAQgASgIEhUKDW9taXRfc2NoZWR1bGUYBSABKAgSHQoVaW5jbHVkZV9hbmNob3Jfc3RhdHVzGAYgASgIIkoKE1N1Ym1pdEFuY2hvclJlcXVlc3QSIQoGYW5jaG9yGAEgASgLMhEudHV2YWxvLnYxLkFuY2hvchIQCgdhdWN0aW9uGMgBIAEoCSIWChRTdWJtaXRBbmNob3JSZXNwb25zZSJjChFHZXRQcm9vZnNSZXNwb25zZRIgCgZwcm9vZnMYASADKAsyEC50dXZhbG8udjEuUHJvb2YSLAoIc2NoZWR1bGUYAiABKAsyGi50dXZhbG8udjEuU2NoZWR1bGVSZWNvcmRzIt0CCgVQcm9vZhIjCgdyZWxlYXNlGAEgASgLMhIudHV2YWxvLnYxLlJlbGVhc2USLAoMYXR0ZXN0YXRpb25zGAIgAygLMhYudHV2YWxvLnYxLkF0dGVzdGF0aW9uEjIKEmxhdGVyX2F0dGVzdGF0aW9ucxgDIAMoCzIWLnR1dmFsby52MS5BdHRlc3RhdGlvbhIhCgZhbmNob3IYBCABKAsyES50dXZhbG8udjEuQW5jaG9yEisKD2luY29tcGxldGVfcm9vdBgFIAEoCzISLnR1dmFsby52MS5CaWRSb290EiYKC2xvc3RfYW5jaG9yGAYgASgLMhEudHV2YWxvLnYxLkFuY2hvchIzCg1hbmNob3Jfc3RhdHVzGBQgASgOMhwudHV2YWxvLnYxLlJvdW5kQW5jaG9yU3RhdHVzEiAKB2RlbmlhbHMYFSADKAsyDy50dXZhbG8udjEuVm90ZSJHChBPcGVuUm91bmRSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg4KBnN0cmlwZRgCIAEoDRIUCgxzdHJpcGVfY291bnQYAyABKA0iYQoRT3BlblJvdW5kUmVzcG9uc2USIgoEYmlkcxgBIAMoCzIULnR1dmFsby52MS5PcGVuZWRCaWQSKAoHc3VtbWFyeRgCIAEoCzIXLnR1dmFsby52MS5Sb3VuZFN1bW1hcnkioAEKCU9wZW5lZEJpZBINCgVpbmRleBgBIAEoBBIOCgZ0cmFkZXIYAiABKAwSDgoGYmlkX2lkGAMgASgMEhAKCGJpZF9oYXNoGAQgASgMEg8KB2ludmFsaWQYBSABKAgSDwoHcGF5bG9hZBgGIAEoDBIwCgtyZWNlaXZlZF9hdBiWASABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wIpMCCgxSb3VuZFN1bW1hcnkSIwoHcmVsZWFzZRgBIAEoCzISLnR1dmFsby52MS5SZWxlYXNlEiAKBHJvb3QYAiABKAsyEi50dXZhbG8udjEuQmlkUm9vdBIYChBzdHJpcGVfYmlkX2NvdW50GAMgASgEEigKB2JpZF9zZXQYBCABKAsyFy50dXZhbG8udjEuU2lnbmVkQmlkU2V0EiEKBmFuY2hvchgFIAEoCzIRLnR1dmFsby52MS5BbmNob3ISMwoNYW5jaG9yX3N0YXR1cxgGIAEoDjIcLnR1dmFsby52MS5Sb3VuZEFuY2hvclN0YXR1cxIgCgdkZW5pYWxzGAcgAygLMg8udHV2YWxvLnYxLlZvdGUiSwoUU3RyZWFtQmlkS2V5c1JlcXVlc3QSDQoFcm91bmQYASABKAQSDgoGc3RyaXBlGAIgASgNEhQKDHN0cmlwZV9jb3VudBgDIAEoDSJ1ChVTdHJlYW1CaWRLZXlzUmVzcG9uc2USEwoLc2VhbGVkX2JpZHMYASADKAwSDwoHaW5kZXhlcxgCIAMoBBIMCgRrZXlzGAMgASgMEigKB3N1bW1hcnkYBCABKAsyFy50dXZhbG8udjEuUm91bmRTdW1tYXJ5IkYKEUdldEJpZEtleXNSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg8KB2luZGV4ZXMYAiADKAQSEQoIc2VxdWVuY2UYhwEgASgNIiIKEkdldEJpZEtleXNSZXNwb25zZRIMCgRrZXlzGAEgASgMIjMKBlRyYWRlchIQCghpZGVudGl0eRgBIAEoDBIXCg9iaWRzX3Blcl9zZWNvbmQYAiABKA0iYQoURW5yb2xsVHJhZGVyc1JlcXVlc3QSIgoHdHJhZGVycxgBIAMoCzIRLnR1dmFsby52MS5UcmFkZXISJQoFZ3VhcmQYAiABKAsyFi50dXZhbG8udjEuQ2hhbmdlR3VhcmQiQAoVRW5yb2xsVHJhZGVyc1Jlc3BvbnNlEicKBnJlc3VsdBgBIAEoCzIXLnR1dmFsby52MS5DaGFuZ2VSZXN1bHQiOAoLQ2hhbmdlR3VhcmQSEQoJY2hhbmdlX2lkGAEgASgMEhYKDmtub3duX3JldmlzaW9uGAIgASgEIkgKDENoYW5nZVJlc3VsdBIQCghyZXZpc2lvbhgBIAEoBBIQCghjb25mbGljdBgCIAEoCBIUCgx3YXNfZW5yb2xsZWQYAyADKAgiUQoUUmV2b2tlVHJhZGVyc1JlcXVlc3QSEgoKaWRlbnRpdGllcxgBIAMoDBIlCgVndWFyZBgCIAEoCzIWLnR1dmFsby52MS5DaGFuZ2VHdWFyZCJAChVSZXZva2VUcmFkZXJzUmVzcG9uc2USJwoGcmVzdWx0GAEgASgLMhcudHV2YWxvLnYxLkNoYW5nZVJlc3VsdCIjChJMaXN0VHJhZGVyc1JlcXVlc3QSDQoFYWZ0ZXIYASABKAwiOQoTTGlzdFRyYWRlcnNSZXNwb25zZRIiCgd0cmFkZXJzGAEgAygLMhEudHV2YWxvLnYxLlRyYWRlciI9ChZTZXRDdXRvZmZNYXJnaW5SZXF1ZXN0EhEKCW1hcmdpbl9tcxgBIAEoDRIQCghyZXZpc2lvbhgCIAEoBCI+ChdTZXRDdXRvZmZNYXJnaW5SZXNwb25zZRIRCgltYXJnaW5fbXMYASABKA0SEAoIcmV2aXNpb24YAiABKAQqXgoFTGltaXQSFQoRTElNSVRfVU5TUEVDSUZJRUQQABIQCgxMSU1JVF9UUkFERVIQARIWChJMSU1JVF9HQVRFV0FZX0xPQUQQAhIUChBMSU1JVF9ESVNLX1NQQUNFEAMqiwYKDVJlZnVzYWxSZWFzb24SHgoaUkVGVVNBTF9SRUFTT05fVU5TUEVDSUZJRUQQABIcChhSRUZVU0FMX1JFQVNPTl9NQUxGT1JNRUQQARIcChhSRUZVU0FMX1JFQVNPTl9PVkVSU0laRUQQAhIgChxSRUZVU0FMX1JFQVNPTl9CQURfU0lHTkFUVVJFEAMSHwobUkVGVVNBTF9SRUFTT05fTk9UX0VOUk9MTEVEEAQSHgoaUkVGVVNBTF9SRUFTT05fVU5TQ0hFRFVMRUQQBRIeChpSRUZVU0FMX1JFQVNPTl9XUk9OR19FUE9DSBAGEhsKF1JFRlVTQUxfUkVBU09OX1RPT19MQVRFEAcSHgoaUkVGVVNBTF9SRUFTT05fSURfQ09ORkxJQ1QQCBIfChtSRUZVU0FMX1JFQVNPTl9SQVRFX0xJTUlURUQQCRIdChlSRUZVU0FMX1JFQVNPTl9ST1VORF9GVUxMEAoSGgoWUkVGVVNBTF9SRUFTT05fRVhQSVJFRBALEioKJlJFRlVTQUxfUkVBU09OX0lOQ09NUExFVEVfUk9VTkRfQ0xPU0VEEG4SKAokUkVGVVNBTF9SRUFTT05fSU5DT01QTEVURV9ST1VORF9GVUxMEG8SLQopUkVGVVNBTF9SRUFTT05fSU5DT01QTEVURV9ST1VORF9PVkVSVEFLRU4QZhIiCh5SRUZVU0FMX1JFQVNPTl9NQVJLRVRfUkVUSVJJTkcQMhIjCh9SRUZVU0FMX1JFQVNPTl9ST1VORF9TSEFSRV9VU0VEEFoSJgoiUkVGVVNBTF9SRUFTT05fUFJFREVDRVNTT1JfTUlTU0lORxBkEhwKGFJFRlVTQUxfUkVBU09OX09WRVJUQUtFThBlEiMKHlJFRlVTQUxfUkVBU09OX1VOS05PV05fQVVDVElPThDIARIiCh1SRUZVU0FMX1JFQVNPTl9BVUNUSU9OX0hBTFRFRBDJARIlCiBSRUZVU0FMX1JFQVNPTl9BVUNUSU9OX0NBTkNFTExFRBDKATLHBAoKQmlkU2VydmljZRJJCgpTdWJtaXRCaWRzEhwudHV2YWxvLnYxLlN1Ym1pdEJpZHNSZXF1ZXN0Gh0udHV2YWxvLnYxLlN1Ym1pdEJpZHNSZXNwb25zZRJGCglMb29rdXBCaWQSGy50dXZhbG8udjEuTG9va3VwQmlkUmVxdWVzdBocLnR1dmFsby52MS5Mb29rdXBCaWRSZXNwb25zZRJDCghMaXN0QmlkcxIaLnR1dmFsby52MS5MaXN0Qmlkc1JlcXVlc3QaGy50dXZhbG8udjEuTGlzdEJpZHNSZXNwb25zZRJqChVHZXRGaXJzdFVub3BlbmVkUm91bmQSJy50dXZhbG8udjEuR2V0Rmlyc3RVbm9wZW5lZFJvdW5kUmVxdWVzdBooLnR1dmFsby52MS5HZXRGaXJzdFVub3BlbmVkUm91bmRSZXNwb25zZRJPCgxHZXRJbmNsdXNpb24SHi50dXZhbG8udjEuR2V0SW5jbHVzaW9uUmVxdWVzdBofLnR1dmFsby52MS5HZXRJbmNsdXNpb25SZXNwb25zZRJOCgpHZXRCaWRSb290EhwudHV2YWxvLnYxLkdldEJpZFJvb3RSZXF1ZXN0Gh0udHV2YWxvLnYxLkdldEJpZFJvb3RSZXNwb25zZSIDkAIBElQKDEdldEJpZEhhc2hlcxIeLnR1dmFsby52MS5HZXRCaWRIYXNoZXNSZXF1ZXN0Gh8udHV2YWxvLnYxLkdldEJpZEhhc2hlc1Jlc3BvbnNlIgOQAgEyrAEKDFByb29mU2VydmljZRJLCglHZXRQcm9vZnMSGy50dXZhbG8udjEuR2V0UHJvb2ZzUmVxdWVzdBocLnR1dmFsby52MS5HZXRQcm9vZnNSZXNwb25zZSIDkAIBEk8KDFN1Ym1pdEFuY2hvchIeLnR1dmFsby52MS5TdWJtaXRBbmNob3JSZXF1ZXN0Gh8udHV2YWxvLnYxLlN1Ym1pdEFuY2hvclJlc3BvbnNlMswECg9FeGNoYW5nZVNlcnZpY2USSAoJT3BlblJvdW5kEhsudHV2YWxvLnYxLk9wZW5Sb3VuZFJlcXVlc3QaHC50dXZhbG8udjEuT3BlblJvdW5kUmVzcG9uc2UwARJUCg1TdHJlYW1CaWRLZXlzEh8udHV2YWxvLnYxLlN0cmVhbUJpZEtleXNSZXF1ZXN0GiAudHV2YWxvLnYxLlN0cmVhbUJpZEtleXNSZXNwb25zZTABEkkKCkdldEJpZEtleXMSHC50dXZhbG8udjEuR2V0QmlkS2V5c1JlcXVlc3QaHS50dXZhbG8udjEuR2V0QmlkS2V5c1Jlc3BvbnNlElIKDUVucm9sbFRyYWRlcnMSHy50dXZhbG8udjEuRW5yb2xsVHJhZGVyc1JlcXVlc3QaIC50dXZhbG8udjEuRW5yb2xsVHJhZGVyc1Jlc3BvbnNlElIKDVJldm9rZVRyYWRlcnMSHy50dXZhbG8udjEuUmV2b2tlVHJhZGVyc1JlcXVlc3QaIC50dXZhbG8udjEuUmV2b2tlVHJhZGVyc1Jlc3BvbnNlEkwKC0xpc3RUcmFkZXJzEh0udHV2YWxvLnYxLkxpc3RUcmFkZXJzUmVxdWVzdBoeLnR1dmFsby52MS5MaXN0VHJhZGVyc1Jlc3BvbnNlElgKD1NldEN1dG9mZk1hcmdpbhIhLnR1dmFsby52MS5TZXRDdXRvZmZNYXJnaW5SZXF1ZXN0GiIudHV2YWxvLnYxLlNldEN1dG9mZk1hcmdpblJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM", [file_google_protobuf_timestamp, file_tuvalo_v1_network, file_tuvalo_v1_node, file_tuvalo_v1_recovery]);
+  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxIogBChFTdWJtaXRCaWRzUmVxdWVzdBIMCgRiaWRzGAEgAygMEhwKFGFjY2VwdF9yZWNlaXB0X3BhdGhzGAIgASgIEikKCXBvc2l0aW9ucxhkIAMoCzIWLnR1dmFsby52MS5CaWRQb3NpdGlvbhIcChNpbmNsdWRlX3JlY2VpdmVkX2F0GJYBIAEoCCJGCgtCaWRQb3NpdGlvbhISCgpzZXNzaW9uX2lkGAEgASgGEg4KBm51bWJlchgCIAEoBBITCgtwcmVkZWNlc3NvchgDIAEoBCKPAQoSU3VibWl0Qmlkc1Jlc3BvbnNlEiQKCHZlcmRpY3RzGAEgAygLMhIudHV2YWxvLnYxLlZlcmRpY3QSGQoRaW5jb21wbGV0ZV9yb3VuZHMYKCADKAQSEgoKaXNfb3JkZXJlZBhkIAEoCBIkChtpbmNvbXBsZXRlX2F1Y3Rpb25fdmVyZGljdHMYyAEgAygNImIKB1ZlcmRpY3QSJQoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0SAASJQoHcmVmdXNhbBgCIAEoCzISLnR1dmFsby52MS5SZWZ1c2FsSABCCQoHb3V0Y29tZSLVAQoHUmVjZWlwdBINCgVyb3VuZBgBIAEoBBINCgVlcG9jaBgCIAEoBBIOCgZ0cmFkZXIYAyABKAwSDgoGYmlkX2lkGAQgASgMEhAKCGJpZF9oYXNoGAUgASgMEg8KB2dhdGV3YXkYBiABKAwSFgoOcm9zdGVyX3ZlcnNpb24YByABKAQSEQoJc2lnbmF0dXJlGAggASgMEgwKBHBhdGgYCSABKAwSMAoLcmVjZWl2ZWRfYXQYlgEgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCKDAQoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEEh8KBWxpbWl0GAQgASgOMhAudHV2YWxvLnYxLkxpbWl0InUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwSHAoTaW5jbHVkZV9yZWNlaXZlZF9hdBiWASABKAgSEAoHYXVjdGlvbhjIASABKAkigAEKEUxvb2t1cEJpZFJlc3BvbnNlEiMKB3JlY2VpcHQYASABKAsyEi50dXZhbG8udjEuUmVjZWlwdBIUCgxjbG9zZWRfcm91bmQYAiABKAQSFQoNZXhwaXJlZF9yb3VuZBgDIAEoBBIZChBhdWN0aW9uX2lkZW50aXR5GMgBIAEoDCKRAQoPTGlzdEJpZHNSZXF1ZXN0Eg4KBnRyYWRlchgBIAEoDBITCgtmaXJzdF9yb3VuZBgCIAEoBBITCgtmaXJzdF9pbmRleBgDIAEoBBIRCglzaWduYXR1cmUYBCABKAwSFgoOd2FpdF9mb3JfY2xvc2UYBSABKAgSGQoQaW5jbHVkZV9hdWN0aW9ucxjIASABKAgisQIKEExpc3RCaWRzUmVzcG9uc2USJAoIcmVjZWlwdHMYASADKAsyEi50dXZhbG8udjEuUmVjZWlwdBISCgpuZXh0X3JvdW5kGAIgASgEEhIKCm5leHRfaW5kZXgYAyABKAQSFAoMaXNfbGFzdF9wYWdlGAQgASgIEhUKDWV4cGlyZWRfcm91bmQYBSABKAQSNgoRaW5jb21wbGV0ZV9yb3VuZHMYBiADKAsyGy50dXZhbG8udjEuSW5jb21wbGV0ZVJvdW5kcxIaChFpbmNsdWRlc19hdWN0aW9ucxjIASABKAgSIAoXYXVjdGlvbl9yZWNlaXB0X2luZGV4ZXMYyQEgAygNEiwKDGF1Y3Rpb25fZ2FwcxjKASADKAsyFS50dXZhbG8udjEuQXVjdGlvbkdhcCJPCgpBdWN0aW9uR2FwEhYKDmF1Y3Rpb25fbnVtYmVyGAEgASgEEhUKDWNsb3Npbmdfcm91bmQYAiABKAQSEgoKaXNfZXhwaXJlZBgDIAEoCCJIChxHZXRGaXJzdFVub3BlbmVkUm91bmRSZXF1ZXN0EigKBHRpbWUYASABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wIi4KHUdldEZpcnN0VW5vcGVuZWRSb3VuZFJlc3BvbnNlEg0KBXJvdW5kGAEgASgEIpABCgdCaWRSb290Eg0KBXJvdW5kGAEgASgEEhEKCWJpZF9jb3VudBgCIAEoBBIMCgRyb290GAMgASgMEg8KB2dhdGV3YXkYBCABKAwSFgoOcm9zdGVyX3ZlcnNpb24YBSABKAQSEQoJc2lnbmF0dXJlGAYgASgMEhkKEW1heV9iZV9pbmNvbXBsZXRlGAcgASgIIjQKEUdldEJpZFJvb3RSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEhAKB2F1Y3Rpb24YyAEgASgJIlEKEkdldEJpZFJvb3RSZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSGQoQYXVjdGlvbl9pZGVudGl0eRjIASABKAwiSwoTR2V0QmlkSGFzaGVzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBITCgtmaXJzdF9pbmRleBgCIAEoBBIQCgdhdWN0aW9uGMgBIAEoCSJFChRHZXRCaWRIYXNoZXNSZXNwb25zZRISCgpiaWRfaGFzaGVzGAEgAygMEhkKEGF1Y3Rpb25faWRlbnRpdHkYyAEgASgMIjsKCk1lcmtsZUxlYWYSDQoFaW5kZXgYASABKAQSEAoIYmlkX2hhc2gYAiABKAwSDAoEcGF0aBgDIAMoDCJnChNHZXRJbmNsdXNpb25SZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEhAKCGJpZF9oYXNoGAIgASgMEh0KFWluY2x1ZGVfYW5jaG9yX3N0YXR1cxgDIAEoCBIQCgdhdWN0aW9uGMgBIAEoCSKGAgoUR2V0SW5jbHVzaW9uUmVzcG9uc2USIAoEcm9vdBgBIAEoCzISLnR1dmFsby52MS5CaWRSb290EiUKBmxlYXZlcxgCIAMoCzIVLnR1dmFsby52MS5NZXJrbGVMZWFmEiEKBmFuY2hvchgDIAEoCzIRLnR1dmFsby52MS5BbmNob3ISEAoIYmlkX2hhc2gYBCABKAwSMwoNYW5jaG9yX3N0YXR1cxgFIAEoDjIcLnR1dmFsby52MS5Sb3VuZEFuY2hvclN0YXR1cxIgCgdkZW5pYWxzGAYgAygLMg8udHV2YWxvLnYxLlZvdGUSGQoQYXVjdGlvbl9pZGVudGl0eRjIASABKAwipwEKEEdldFByb29mc1JlcXVlc3QSEwoLZmlyc3Rfcm91bmQYASABKAQSDQoFY291bnQYAiABKA0SIgoaaW5jbHVkZV9sYXRlcl9hdHRlc3RhdGlvbnMYAyABKAgSFQoNb21pdF9iaWRfc2V0cxgEIAEoCBIVCg1vbWl0X3NjaGVkdWxlGAUgASgIEh0KFWluY2x1ZGVfYW5jaG9yX3N0YXR1cxgGIAEoCCJKChNTdWJtaXRBbmNob3JSZXF1ZXN0EiEKBmFuY2hvchgBIAEoCzIRLnR1dmFsby52MS5BbmNob3ISEAoHYXVjdGlvbhjIASABKAkiFgoUU3VibWl0QW5jaG9yUmVzcG9uc2UiYwoRR2V0UHJvb2ZzUmVzcG9uc2USIAoGcHJvb2ZzGAEgAygLMhAudHV2YWxvLnYxLlByb29mEiwKCHNjaGVkdWxlGAIgASgLMhoudHV2YWxvLnYxLlNjaGVkdWxlUmVjb3JkcyLdAgoFUHJvb2YSIwoHcmVsZWFzZRgBIAEoCzISLnR1dmFsby52MS5SZWxlYXNlEiwKDGF0dGVzdGF0aW9ucxgCIAMoCzIWLnR1dmFsby52MS5BdHRlc3RhdGlvbhIyChJsYXRlcl9hdHRlc3RhdGlvbnMYAyADKAsyFi50dXZhbG8udjEuQXR0ZXN0YXRpb24SIQoGYW5jaG9yGAQgASgLMhEudHV2YWxvLnYxLkFuY2hvchIrCg9pbmNvbXBsZXRlX3Jvb3QYBSABKAsyEi50dXZhbG8udjEuQmlkUm9vdBImCgtsb3N0X2FuY2hvchgGIAEoCzIRLnR1dmFsby52MS5BbmNob3ISMwoNYW5jaG9yX3N0YXR1cxgUIAEoDjIcLnR1dmFsby52MS5Sb3VuZEFuY2hvclN0YXR1cxIgCgdkZW5pYWxzGBUgAygLMg8udHV2YWxvLnYxLlZvdGUiRwoQT3BlblJvdW5kUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIOCgZzdHJpcGUYAiABKA0SFAoMc3RyaXBlX2NvdW50GAMgASgNImEKEU9wZW5Sb3VuZFJlc3BvbnNlEiIKBGJpZHMYASADKAsyFC50dXZhbG8udjEuT3BlbmVkQmlkEigKB3N1bW1hcnkYAiABKAsyFy50dXZhbG8udjEuUm91bmRTdW1tYXJ5IqABCglPcGVuZWRCaWQSDQoFaW5kZXgYASABKAQSDgoGdHJhZGVyGAIgASgMEg4KBmJpZF9pZBgDIAEoDBIQCghiaWRfaGFzaBgEIAEoDBIPCgdpbnZhbGlkGAUgASgIEg8KB3BheWxvYWQYBiABKAwSMAoLcmVjZWl2ZWRfYXQYlgEgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCKTAgoMUm91bmRTdW1tYXJ5EiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIgCgRyb290GAIgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSGAoQc3RyaXBlX2JpZF9jb3VudBgDIAEoBBIoCgdiaWRfc2V0GAQgASgLMhcudHV2YWxvLnYxLlNpZ25lZEJpZFNldBIhCgZhbmNob3IYBSABKAsyES50dXZhbG8udjEuQW5jaG9yEjMKDWFuY2hvcl9zdGF0dXMYBiABKA4yHC50dXZhbG8udjEuUm91bmRBbmNob3JTdGF0dXMSIAoHZGVuaWFscxgHIAMoCzIPLnR1dmFsby52MS5Wb3RlIksKFFN0cmVhbUJpZEtleXNSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg4KBnN0cmlwZRgCIAEoDRIUCgxzdHJpcGVfY291bnQYAyABKA0idQoVU3RyZWFtQmlkS2V5c1Jlc3BvbnNlEhMKC3NlYWxlZF9iaWRzGAEgAygMEg8KB2luZGV4ZXMYAiADKAQSDAoEa2V5cxgDIAEoDBIoCgdzdW1tYXJ5GAQgASgLMhcudHV2YWxvLnYxLlJvdW5kU3VtbWFyeSJGChFHZXRCaWRLZXlzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIPCgdpbmRleGVzGAIgAygEEhEKCHNlcXVlbmNlGIcBIAEoDSIiChJHZXRCaWRLZXlzUmVzcG9uc2USDAoEa2V5cxgBIAEoDCIzCgZUcmFkZXISEAoIaWRlbnRpdHkYASABKAwSFwoPYmlkc19wZXJfc2Vjb25kGAIgASgNImEKFEVucm9sbFRyYWRlcnNSZXF1ZXN0EiIKB3RyYWRlcnMYASADKAsyES50dXZhbG8udjEuVHJhZGVyEiUKBWd1YXJkGAIgASgLMhYudHV2YWxvLnYxLkNoYW5nZUd1YXJkIkAKFUVucm9sbFRyYWRlcnNSZXNwb25zZRInCgZyZXN1bHQYASABKAsyFy50dXZhbG8udjEuQ2hhbmdlUmVzdWx0IjgKC0NoYW5nZUd1YXJkEhEKCWNoYW5nZV9pZBgBIAEoDBIWCg5rbm93bl9yZXZpc2lvbhgCIAEoBCJICgxDaGFuZ2VSZXN1bHQSEAoIcmV2aXNpb24YASABKAQSEAoIY29uZmxpY3QYAiABKAgSFAoMd2FzX2Vucm9sbGVkGAMgAygIIlEKFFJldm9rZVRyYWRlcnNSZXF1ZXN0EhIKCmlkZW50aXRpZXMYASADKAwSJQoFZ3VhcmQYAiABKAsyFi50dXZhbG8udjEuQ2hhbmdlR3VhcmQiQAoVUmV2b2tlVHJhZGVyc1Jlc3BvbnNlEicKBnJlc3VsdBgBIAEoCzIXLnR1dmFsby52MS5DaGFuZ2VSZXN1bHQiIwoSTGlzdFRyYWRlcnNSZXF1ZXN0Eg0KBWFmdGVyGAEgASgMIjkKE0xpc3RUcmFkZXJzUmVzcG9uc2USIgoHdHJhZGVycxgBIAMoCzIRLnR1dmFsby52MS5UcmFkZXIiPQoWU2V0Q3V0b2ZmTWFyZ2luUmVxdWVzdBIRCgltYXJnaW5fbXMYASABKA0SEAoIcmV2aXNpb24YAiABKAQiPgoXU2V0Q3V0b2ZmTWFyZ2luUmVzcG9uc2USEQoJbWFyZ2luX21zGAEgASgNEhAKCHJldmlzaW9uGAIgASgEKl4KBUxpbWl0EhUKEUxJTUlUX1VOU1BFQ0lGSUVEEAASEAoMTElNSVRfVFJBREVSEAESFgoSTElNSVRfR0FURVdBWV9MT0FEEAISFAoQTElNSVRfRElTS19TUEFDRRADKosGCg1SZWZ1c2FsUmVhc29uEh4KGlJFRlVTQUxfUkVBU09OX1VOU1BFQ0lGSUVEEAASHAoYUkVGVVNBTF9SRUFTT05fTUFMRk9STUVEEAESHAoYUkVGVVNBTF9SRUFTT05fT1ZFUlNJWkVEEAISIAocUkVGVVNBTF9SRUFTT05fQkFEX1NJR05BVFVSRRADEh8KG1JFRlVTQUxfUkVBU09OX05PVF9FTlJPTExFRBAEEh4KGlJFRlVTQUxfUkVBU09OX1VOU0NIRURVTEVEEAUSHgoaUkVGVVNBTF9SRUFTT05fV1JPTkdfRVBPQ0gQBhIbChdSRUZVU0FMX1JFQVNPTl9UT09fTEFURRAHEh4KGlJFRlVTQUxfUkVBU09OX0lEX0NPTkZMSUNUEAgSHwobUkVGVVNBTF9SRUFTT05fUkFURV9MSU1JVEVEEAkSHQoZUkVGVVNBTF9SRUFTT05fUk9VTkRfRlVMTBAKEhoKFlJFRlVTQUxfUkVBU09OX0VYUElSRUQQCxIqCiZSRUZVU0FMX1JFQVNPTl9JTkNPTVBMRVRFX1JPVU5EX0NMT1NFRBBuEigKJFJFRlVTQUxfUkVBU09OX0lOQ09NUExFVEVfUk9VTkRfRlVMTBBvEi0KKVJFRlVTQUxfUkVBU09OX0lOQ09NUExFVEVfUk9VTkRfT1ZFUlRBS0VOEGYSIgoeUkVGVVNBTF9SRUFTT05fTUFSS0VUX1JFVElSSU5HEDISIwofUkVGVVNBTF9SRUFTT05fUk9VTkRfU0hBUkVfVVNFRBBaEiYKIlJFRlVTQUxfUkVBU09OX1BSRURFQ0VTU09SX01JU1NJTkcQZBIcChhSRUZVU0FMX1JFQVNPTl9PVkVSVEFLRU4QZRIjCh5SRUZVU0FMX1JFQVNPTl9VTktOT1dOX0FVQ1RJT04QyAESIgodUkVGVVNBTF9SRUFTT05fQVVDVElPTl9IQUxURUQQyQESJQogUkVGVVNBTF9SRUFTT05fQVVDVElPTl9DQU5DRUxMRUQQygEyxwQKCkJpZFNlcnZpY2USSQoKU3VibWl0QmlkcxIcLnR1dmFsby52MS5TdWJtaXRCaWRzUmVxdWVzdBodLnR1dmFsby52MS5TdWJtaXRCaWRzUmVzcG9uc2USRgoJTG9va3VwQmlkEhsudHV2YWxvLnYxLkxvb2t1cEJpZFJlcXVlc3QaHC50dXZhbG8udjEuTG9va3VwQmlkUmVzcG9uc2USQwoITGlzdEJpZHMSGi50dXZhbG8udjEuTGlzdEJpZHNSZXF1ZXN0GhsudHV2YWxvLnYxLkxpc3RCaWRzUmVzcG9uc2USagoVR2V0Rmlyc3RVbm9wZW5lZFJvdW5kEicudHV2YWxvLnYxLkdldEZpcnN0VW5vcGVuZWRSb3VuZFJlcXVlc3QaKC50dXZhbG8udjEuR2V0Rmlyc3RVbm9wZW5lZFJvdW5kUmVzcG9uc2USTwoMR2V0SW5jbHVzaW9uEh4udHV2YWxvLnYxLkdldEluY2x1c2lvblJlcXVlc3QaHy50dXZhbG8udjEuR2V0SW5jbHVzaW9uUmVzcG9uc2USTgoKR2V0QmlkUm9vdBIcLnR1dmFsby52MS5HZXRCaWRSb290UmVxdWVzdBodLnR1dmFsby52MS5HZXRCaWRSb290UmVzcG9uc2UiA5ACARJUCgxHZXRCaWRIYXNoZXMSHi50dXZhbG8udjEuR2V0QmlkSGFzaGVzUmVxdWVzdBofLnR1dmFsby52MS5HZXRCaWRIYXNoZXNSZXNwb25zZSIDkAIBMqwBCgxQcm9vZlNlcnZpY2USSwoJR2V0UHJvb2ZzEhsudHV2YWxvLnYxLkdldFByb29mc1JlcXVlc3QaHC50dXZhbG8udjEuR2V0UHJvb2ZzUmVzcG9uc2UiA5ACARJPCgxTdWJtaXRBbmNob3ISHi50dXZhbG8udjEuU3VibWl0QW5jaG9yUmVxdWVzdBofLnR1dmFsby52MS5TdWJtaXRBbmNob3JSZXNwb25zZTLMBAoPRXhjaGFuZ2VTZXJ2aWNlEkgKCU9wZW5Sb3VuZBIbLnR1dmFsby52MS5PcGVuUm91bmRSZXF1ZXN0GhwudHV2YWxvLnYxLk9wZW5Sb3VuZFJlc3BvbnNlMAESVAoNU3RyZWFtQmlkS2V5cxIfLnR1dmFsby52MS5TdHJlYW1CaWRLZXlzUmVxdWVzdBogLnR1dmFsby52MS5TdHJlYW1CaWRLZXlzUmVzcG9uc2UwARJJCgpHZXRCaWRLZXlzEhwudHV2YWxvLnYxLkdldEJpZEtleXNSZXF1ZXN0Gh0udHV2YWxvLnYxLkdldEJpZEtleXNSZXNwb25zZRJSCg1FbnJvbGxUcmFkZXJzEh8udHV2YWxvLnYxLkVucm9sbFRyYWRlcnNSZXF1ZXN0GiAudHV2YWxvLnYxLkVucm9sbFRyYWRlcnNSZXNwb25zZRJSCg1SZXZva2VUcmFkZXJzEh8udHV2YWxvLnYxLlJldm9rZVRyYWRlcnNSZXF1ZXN0GiAudHV2YWxvLnYxLlJldm9rZVRyYWRlcnNSZXNwb25zZRJMCgtMaXN0VHJhZGVycxIdLnR1dmFsby52MS5MaXN0VHJhZGVyc1JlcXVlc3QaHi50dXZhbG8udjEuTGlzdFRyYWRlcnNSZXNwb25zZRJYCg9TZXRDdXRvZmZNYXJnaW4SIS50dXZhbG8udjEuU2V0Q3V0b2ZmTWFyZ2luUmVxdWVzdBoiLnR1dmFsby52MS5TZXRDdXRvZmZNYXJnaW5SZXNwb25zZUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z", [file_google_protobuf_timestamp, file_tuvalo_v1_network, file_tuvalo_v1_node, file_tuvalo_v1_recovery]);
 
 /**
  * @generated from message tuvalo.v1.SubmitBidsRequest
@@ -392,6 +392,14 @@ export type ListBidsRequest = Message<"tuvalo.v1.ListBidsRequest"> & {
    * @generated from field: bool wait_for_close = 5;
    */
   waitForClose: boolean;
+
+  /**
+   * Also lists the bids of auctions: each after those of its closing round, by the auction's number.
+   * That number is then in the bits from 40 up of `first_index` and `next_index`.
+   *
+   * @generated from field: bool include_auctions = 200;
+   */
+  includeAuctions: boolean;
 };
 
 /**
@@ -432,7 +440,7 @@ export type ListBidsResponse = Message<"tuvalo.v1.ListBidsResponse"> & {
   isLastPage: boolean;
 
   /**
-   * The bids of rounds up to this one are past their retention, so the page starts after it.
+   * The bids of rounds up to this one are past their retention. An auction that closed in one of them may still be listed.
    *
    * @generated from field: uint64 expired_round = 5;
    */
@@ -444,6 +452,25 @@ export type ListBidsResponse = Message<"tuvalo.v1.ListBidsResponse"> & {
    * @generated from field: repeated tuvalo.v1.IncompleteRounds incomplete_rounds = 6;
    */
   incompleteRounds: IncompleteRounds[];
+
+  /**
+   * Repeats `include_auctions`. A gateway that cannot list auctions omits it.
+   *
+   * @generated from field: bool includes_auctions = 200;
+   */
+  includesAuctions: boolean;
+
+  /**
+   * The indexes in `receipts` of the bids of auctions.
+   *
+   * @generated from field: repeated uint32 auction_receipt_indexes = 201;
+   */
+  auctionReceiptIndexes: number[];
+
+  /**
+   * @generated from field: repeated tuvalo.v1.AuctionGap auction_gaps = 202;
+   */
+  auctionGaps: AuctionGap[];
 };
 
 /**
@@ -452,6 +479,37 @@ export type ListBidsResponse = Message<"tuvalo.v1.ListBidsResponse"> & {
  */
 export const ListBidsResponseSchema: GenMessage<ListBidsResponse> = /*@__PURE__*/
   messageDesc(file_tuvalo_v1_gateway, 9);
+
+/**
+ * A closing round of an auction whose bids a list may lack.
+ *
+ * @generated from message tuvalo.v1.AuctionGap
+ */
+export type AuctionGap = Message<"tuvalo.v1.AuctionGap"> & {
+  /**
+   * @generated from field: uint64 auction_number = 1;
+   */
+  auctionNumber: bigint;
+
+  /**
+   * @generated from field: uint64 closing_round = 2;
+   */
+  closingRound: bigint;
+
+  /**
+   * The bids are past their retention. Otherwise a recovery has marked the closing round as incomplete.
+   *
+   * @generated from field: bool is_expired = 3;
+   */
+  isExpired: boolean;
+};
+
+/**
+ * Describes the message tuvalo.v1.AuctionGap.
+ * Use `create(AuctionGapSchema)` to create a new message.
+ */
+export const AuctionGapSchema: GenMessage<AuctionGap> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 10);
 
 /**
  * @generated from message tuvalo.v1.GetFirstUnopenedRoundRequest
@@ -470,7 +528,7 @@ export type GetFirstUnopenedRoundRequest = Message<"tuvalo.v1.GetFirstUnopenedRo
  * Use `create(GetFirstUnopenedRoundRequestSchema)` to create a new message.
  */
 export const GetFirstUnopenedRoundRequestSchema: GenMessage<GetFirstUnopenedRoundRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 10);
+  messageDesc(file_tuvalo_v1_gateway, 11);
 
 /**
  * @generated from message tuvalo.v1.GetFirstUnopenedRoundResponse
@@ -489,7 +547,7 @@ export type GetFirstUnopenedRoundResponse = Message<"tuvalo.v1.GetFirstUnopenedR
  * Use `create(GetFirstUnopenedRoundResponseSchema)` to create a new message.
  */
 export const GetFirstUnopenedRoundResponseSchema: GenMessage<GetFirstUnopenedRoundResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 11);
+  messageDesc(file_tuvalo_v1_gateway, 12);
 
 /**
  * A gateway's signed statement of a closed round's bid set.
@@ -543,7 +601,7 @@ export type BidRoot = Message<"tuvalo.v1.BidRoot"> & {
  * Use `create(BidRootSchema)` to create a new message.
  */
 export const BidRootSchema: GenMessage<BidRoot> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 12);
+  messageDesc(file_tuvalo_v1_gateway, 13);
 
 /**
  * @generated from message tuvalo.v1.GetBidRootRequest
@@ -567,7 +625,7 @@ export type GetBidRootRequest = Message<"tuvalo.v1.GetBidRootRequest"> & {
  * Use `create(GetBidRootRequestSchema)` to create a new message.
  */
 export const GetBidRootRequestSchema: GenMessage<GetBidRootRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 13);
+  messageDesc(file_tuvalo_v1_gateway, 14);
 
 /**
  * @generated from message tuvalo.v1.GetBidRootResponse
@@ -591,7 +649,7 @@ export type GetBidRootResponse = Message<"tuvalo.v1.GetBidRootResponse"> & {
  * Use `create(GetBidRootResponseSchema)` to create a new message.
  */
 export const GetBidRootResponseSchema: GenMessage<GetBidRootResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 14);
+  messageDesc(file_tuvalo_v1_gateway, 15);
 
 /**
  * @generated from message tuvalo.v1.GetBidHashesRequest
@@ -620,7 +678,7 @@ export type GetBidHashesRequest = Message<"tuvalo.v1.GetBidHashesRequest"> & {
  * Use `create(GetBidHashesRequestSchema)` to create a new message.
  */
 export const GetBidHashesRequestSchema: GenMessage<GetBidHashesRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 15);
+  messageDesc(file_tuvalo_v1_gateway, 16);
 
 /**
  * @generated from message tuvalo.v1.GetBidHashesResponse
@@ -646,7 +704,7 @@ export type GetBidHashesResponse = Message<"tuvalo.v1.GetBidHashesResponse"> & {
  * Use `create(GetBidHashesResponseSchema)` to create a new message.
  */
 export const GetBidHashesResponseSchema: GenMessage<GetBidHashesResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 16);
+  messageDesc(file_tuvalo_v1_gateway, 17);
 
 /**
  * @generated from message tuvalo.v1.MerkleLeaf
@@ -673,7 +731,7 @@ export type MerkleLeaf = Message<"tuvalo.v1.MerkleLeaf"> & {
  * Use `create(MerkleLeafSchema)` to create a new message.
  */
 export const MerkleLeafSchema: GenMessage<MerkleLeaf> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 17);
+  messageDesc(file_tuvalo_v1_gateway, 18);
 
 /**
  * @generated from message tuvalo.v1.GetInclusionRequest
@@ -709,7 +767,7 @@ export type GetInclusionRequest = Message<"tuvalo.v1.GetInclusionRequest"> & {
  * Use `create(GetInclusionRequestSchema)` to create a new message.
  */
 export const GetInclusionRequestSchema: GenMessage<GetInclusionRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 18);
+  messageDesc(file_tuvalo_v1_gateway, 19);
 
 /**
  * @generated from message tuvalo.v1.GetInclusionResponse
@@ -766,7 +824,7 @@ export type GetInclusionResponse = Message<"tuvalo.v1.GetInclusionResponse"> & {
  * Use `create(GetInclusionResponseSchema)` to create a new message.
  */
 export const GetInclusionResponseSchema: GenMessage<GetInclusionResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 19);
+  messageDesc(file_tuvalo_v1_gateway, 20);
 
 /**
  * @generated from message tuvalo.v1.GetProofsRequest
@@ -816,7 +874,7 @@ export type GetProofsRequest = Message<"tuvalo.v1.GetProofsRequest"> & {
  * Use `create(GetProofsRequestSchema)` to create a new message.
  */
 export const GetProofsRequestSchema: GenMessage<GetProofsRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 20);
+  messageDesc(file_tuvalo_v1_gateway, 21);
 
 /**
  * @generated from message tuvalo.v1.SubmitAnchorRequest
@@ -840,7 +898,7 @@ export type SubmitAnchorRequest = Message<"tuvalo.v1.SubmitAnchorRequest"> & {
  * Use `create(SubmitAnchorRequestSchema)` to create a new message.
  */
 export const SubmitAnchorRequestSchema: GenMessage<SubmitAnchorRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 21);
+  messageDesc(file_tuvalo_v1_gateway, 22);
 
 /**
  * @generated from message tuvalo.v1.SubmitAnchorResponse
@@ -853,7 +911,7 @@ export type SubmitAnchorResponse = Message<"tuvalo.v1.SubmitAnchorResponse"> & {
  * Use `create(SubmitAnchorResponseSchema)` to create a new message.
  */
 export const SubmitAnchorResponseSchema: GenMessage<SubmitAnchorResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 22);
+  messageDesc(file_tuvalo_v1_gateway, 23);
 
 /**
  * @generated from message tuvalo.v1.GetProofsResponse
@@ -877,7 +935,7 @@ export type GetProofsResponse = Message<"tuvalo.v1.GetProofsResponse"> & {
  * Use `create(GetProofsResponseSchema)` to create a new message.
  */
 export const GetProofsResponseSchema: GenMessage<GetProofsResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 23);
+  messageDesc(file_tuvalo_v1_gateway, 24);
 
 /**
  * @generated from message tuvalo.v1.Proof
@@ -939,7 +997,7 @@ export type Proof = Message<"tuvalo.v1.Proof"> & {
  * Use `create(ProofSchema)` to create a new message.
  */
 export const ProofSchema: GenMessage<Proof> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 24);
+  messageDesc(file_tuvalo_v1_gateway, 25);
 
 /**
  * @generated from message tuvalo.v1.OpenRoundRequest
@@ -969,7 +1027,7 @@ export type OpenRoundRequest = Message<"tuvalo.v1.OpenRoundRequest"> & {
  * Use `create(OpenRoundRequestSchema)` to create a new message.
  */
 export const OpenRoundRequestSchema: GenMessage<OpenRoundRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 25);
+  messageDesc(file_tuvalo_v1_gateway, 26);
 
 /**
  * The stream is any number of messages with bids, in any order of index, and ends with the summary.
@@ -993,7 +1051,7 @@ export type OpenRoundResponse = Message<"tuvalo.v1.OpenRoundResponse"> & {
  * Use `create(OpenRoundResponseSchema)` to create a new message.
  */
 export const OpenRoundResponseSchema: GenMessage<OpenRoundResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 26);
+  messageDesc(file_tuvalo_v1_gateway, 27);
 
 /**
  * @generated from message tuvalo.v1.OpenedBid
@@ -1046,7 +1104,7 @@ export type OpenedBid = Message<"tuvalo.v1.OpenedBid"> & {
  * Use `create(OpenedBidSchema)` to create a new message.
  */
 export const OpenedBidSchema: GenMessage<OpenedBid> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 27);
+  messageDesc(file_tuvalo_v1_gateway, 28);
 
 /**
  * @generated from message tuvalo.v1.RoundSummary
@@ -1099,7 +1157,7 @@ export type RoundSummary = Message<"tuvalo.v1.RoundSummary"> & {
  * Use `create(RoundSummarySchema)` to create a new message.
  */
 export const RoundSummarySchema: GenMessage<RoundSummary> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 28);
+  messageDesc(file_tuvalo_v1_gateway, 29);
 
 /**
  * The fields are those of OpenRoundRequest.
@@ -1128,7 +1186,7 @@ export type StreamBidKeysRequest = Message<"tuvalo.v1.StreamBidKeysRequest"> & {
  * Use `create(StreamBidKeysRequestSchema)` to create a new message.
  */
 export const StreamBidKeysRequestSchema: GenMessage<StreamBidKeysRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 29);
+  messageDesc(file_tuvalo_v1_gateway, 30);
 
 /**
  * The stream is complete once it has delivered the summary and a key for every bid.
@@ -1171,7 +1229,7 @@ export type StreamBidKeysResponse = Message<"tuvalo.v1.StreamBidKeysResponse"> &
  * Use `create(StreamBidKeysResponseSchema)` to create a new message.
  */
 export const StreamBidKeysResponseSchema: GenMessage<StreamBidKeysResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 30);
+  messageDesc(file_tuvalo_v1_gateway, 31);
 
 /**
  * @generated from message tuvalo.v1.GetBidKeysRequest
@@ -1202,7 +1260,7 @@ export type GetBidKeysRequest = Message<"tuvalo.v1.GetBidKeysRequest"> & {
  * Use `create(GetBidKeysRequestSchema)` to create a new message.
  */
 export const GetBidKeysRequestSchema: GenMessage<GetBidKeysRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 31);
+  messageDesc(file_tuvalo_v1_gateway, 32);
 
 /**
  * @generated from message tuvalo.v1.GetBidKeysResponse
@@ -1221,7 +1279,7 @@ export type GetBidKeysResponse = Message<"tuvalo.v1.GetBidKeysResponse"> & {
  * Use `create(GetBidKeysResponseSchema)` to create a new message.
  */
 export const GetBidKeysResponseSchema: GenMessage<GetBidKeysResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 32);
+  messageDesc(file_tuvalo_v1_gateway, 33);
 
 /**
  * @generated from message tuvalo.v1.Trader
@@ -1245,7 +1303,7 @@ export type Trader = Message<"tuvalo.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 33);
+  messageDesc(file_tuvalo_v1_gateway, 34);
 
 /**
  * @generated from message tuvalo.v1.EnrollTradersRequest
@@ -1269,7 +1327,7 @@ export type EnrollTradersRequest = Message<"tuvalo.v1.EnrollTradersRequest"> & {
  * Use `create(EnrollTradersRequestSchema)` to create a new message.
  */
 export const EnrollTradersRequestSchema: GenMessage<EnrollTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 34);
+  messageDesc(file_tuvalo_v1_gateway, 35);
 
 /**
  * @generated from message tuvalo.v1.EnrollTradersResponse
@@ -1286,7 +1344,7 @@ export type EnrollTradersResponse = Message<"tuvalo.v1.EnrollTradersResponse"> &
  * Use `create(EnrollTradersResponseSchema)` to create a new message.
  */
 export const EnrollTradersResponseSchema: GenMessage<EnrollTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 35);
+  messageDesc(file_tuvalo_v1_gateway, 36);
 
 /**
  * Makes an enrolment or revocation safe to send more than once. Without it, a
@@ -1315,7 +1373,7 @@ export type ChangeGuard = Message<"tuvalo.v1.ChangeGuard"> & {
  * Use `create(ChangeGuardSchema)` to create a new message.
  */
 export const ChangeGuardSchema: GenMessage<ChangeGuard> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 36);
+  messageDesc(file_tuvalo_v1_gateway, 37);
 
 /**
  * @generated from message tuvalo.v1.ChangeResult
@@ -1348,7 +1406,7 @@ export type ChangeResult = Message<"tuvalo.v1.ChangeResult"> & {
  * Use `create(ChangeResultSchema)` to create a new message.
  */
 export const ChangeResultSchema: GenMessage<ChangeResult> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 37);
+  messageDesc(file_tuvalo_v1_gateway, 38);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersRequest
@@ -1372,7 +1430,7 @@ export type RevokeTradersRequest = Message<"tuvalo.v1.RevokeTradersRequest"> & {
  * Use `create(RevokeTradersRequestSchema)` to create a new message.
  */
 export const RevokeTradersRequestSchema: GenMessage<RevokeTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 38);
+  messageDesc(file_tuvalo_v1_gateway, 39);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersResponse
@@ -1389,7 +1447,7 @@ export type RevokeTradersResponse = Message<"tuvalo.v1.RevokeTradersResponse"> &
  * Use `create(RevokeTradersResponseSchema)` to create a new message.
  */
 export const RevokeTradersResponseSchema: GenMessage<RevokeTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 39);
+  messageDesc(file_tuvalo_v1_gateway, 40);
 
 /**
  * @generated from message tuvalo.v1.ListTradersRequest
@@ -1408,7 +1466,7 @@ export type ListTradersRequest = Message<"tuvalo.v1.ListTradersRequest"> & {
  * Use `create(ListTradersRequestSchema)` to create a new message.
  */
 export const ListTradersRequestSchema: GenMessage<ListTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 40);
+  messageDesc(file_tuvalo_v1_gateway, 41);
 
 /**
  * @generated from message tuvalo.v1.ListTradersResponse
@@ -1427,7 +1485,7 @@ export type ListTradersResponse = Message<"tuvalo.v1.ListTradersResponse"> & {
  * Use `create(ListTradersResponseSchema)` to create a new message.
  */
 export const ListTradersResponseSchema: GenMessage<ListTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 41);
+  messageDesc(file_tuvalo_v1_gateway, 42);
 
 /**
  * @generated from message tuvalo.v1.SetCutoffMarginRequest
@@ -1454,7 +1512,7 @@ export type SetCutoffMarginRequest = Message<"tuvalo.v1.SetCutoffMarginRequest">
  * Use `create(SetCutoffMarginRequestSchema)` to create a new message.
  */
 export const SetCutoffMarginRequestSchema: GenMessage<SetCutoffMarginRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 42);
+  messageDesc(file_tuvalo_v1_gateway, 43);
 
 /**
  * The setting after the call.
@@ -1478,7 +1536,7 @@ export type SetCutoffMarginResponse = Message<"tuvalo.v1.SetCutoffMarginResponse
  * Use `create(SetCutoffMarginResponseSchema)` to create a new message.
  */
 export const SetCutoffMarginResponseSchema: GenMessage<SetCutoffMarginResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 43);
+  messageDesc(file_tuvalo_v1_gateway, 44);
 
 /**
  * @generated from enum tuvalo.v1.Limit
