@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,6 +75,36 @@ func TestCommitThatFollowsTheLastReportOfAFormerLeaderIsFetched(t *testing.T) {
 		require.NoError(c.t, err)
 		require.Equal(c.t, [][]byte{[]byte(expected)}, commands)
 	})
+}
+
+// The case is that of the previous test, but the state has the ends of the terms.
+func TestFormerLeaderAppliesItsLastCommitAfterTheNewestSurvivorHasCompactedItsTerm(t *testing.T) {
+	for name, hasReplacedEntry := range map[string]bool{"all entries are committed": false, "the last entry was replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			runStoppedCluster(t, 5, 1, func(c *cluster) {
+				c.useFormats(slices.Repeat([]uint32{CurrentFormat}, 5))
+				c.start(c.listDesired()...)
+				older := c.waitHealthy()
+				c.witnessLeader()
+				_, _, err := c.tryPropose(older)
+				require.NoError(c.t, err)
+				expected := c.getStatus(older).AppliedIndex
+				if hasReplacedEntry {
+					c.network.isolate(dropMessage, older)
+					_, _, err = c.tryPropose(older)
+					require.Error(c.t, err)
+				}
+				c.kill(older)
+				c.network.heal()
+				newest := c.getGroup(c.loseMajorityAfter(older, 500))
+				base, _ := newest.getReplica().raftLog.GetBounds()
+				require.Greater(c.t, base.Index, expected+1)
+				require.NoError(c.t, newest.ApplyCommittedAtPeers(c.t.Context()))
+				require.Equal(c.t, expected, c.getStatus(older).AppliedIndex)
+				require.Equal(c.t, hasReplacedEntry, c.getGroup(older).HasUnappliedEntries())
+			})
+		})
+	}
 }
 
 func TestDeposedLeaderAppliesNoReplacedEntry(t *testing.T) {

@@ -44,6 +44,8 @@ So the recovery computes the proof for each gap that may have held the attestati
 and marks the round. The mark is the existing one, because released verifiers refuse a new field. **Cost:** reading that round's bids, which are all kept, needs `--accept-incomplete`.
 The mark is in the default market only. `backfill.TestProofWhoseSignersNoHashVerifiesIsMarked` replaces the expected failure, and `TestProofWithAttestationsOfAnUnknownGapIsMarked` has two gaps.
 
+[A later fix](recovery-changed-a-proof-that-a-survivor-held.md) lets the survivor apply those entries, so this case needs a very old survivor.
+
 The [salvage](repair-gives-up-intact-data.md) that changed a proof is fixed.
 
 **Why the rest has no fix.** A proof must exist as soon as any 43 keypers have attested (promises 3 and 6), so its signers depend on who was up and on the order of arrival.

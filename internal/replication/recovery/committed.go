@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 // A replica serves only the history that it has applied, and learns of a commit only from a leader. So before
@@ -49,9 +52,28 @@ func (c CommittedTerms) FindCommitIndex(log Log, commitIndex uint64) uint64 {
 	return commitIndex
 }
 
+const (
+	// termEndsFormat is the first whose applied state has the ends of its terms.
+	termEndsFormat = 6
+	// The ends are written with every applied batch, at up to 16 bytes each.
+	maxTermEndCount = 64
+)
+
+// RecordTermEnd adds the entry before entry, which has previousTerm, to applied if it is the last of that term.
+// The state keeps these ends because a compaction or a snapshot takes them from the log.
+func RecordTermEnd(applied *peerpb.ReplicationAppliedState, previousTerm uint64, entry *raftpb.Entry) {
+	if entry.GetTerm() != previousTerm && membership.GetFormat(applied.GetMembership()) >= termEndsFormat {
+		ends := append(slices.Clip(applied.GetTermEnds()), &peerpb.ReplicationPosition{Index: entry.GetIndex() - 1, Term: previousTerm})
+		applied.TermEnds = ends[max(0, len(ends)-maxTermEndCount):]
+	}
+}
+
 // ListCommittedTerms stops at the applied index, so that no peer expires history that this replica retains.
 func (v *View) ListCommittedTerms() CommittedTerms {
 	appliedIndex, terms := v.Applied.GetIndex(), CommittedTerms{}
+	for _, end := range v.Applied.GetTermEnds() {
+		terms[end.GetTerm()] = end.GetIndex()
+	}
 	for index := appliedIndex; index > 0; index-- {
 		term, err := v.Log.Term(index)
 		if err != nil || index == appliedIndex && term != v.Applied.GetTerm() {

@@ -39,12 +39,15 @@ func (s *State) applyEntries(
 	last := entries[len(entries)-1]
 	applied := &peerpb.ReplicationAppliedState{
 		Index: last.GetIndex(), Term: last.GetTerm(), Membership: previous.GetMembership(),
-		FenceBoundaries: recovery.ListFenceBoundaries(previous, entries),
+		FenceBoundaries: recovery.ListFenceBoundaries(previous, entries), TermEnds: previous.GetTermEnds(),
 	}
 	batch := s.db.NewIndexedBatch()
 	defer batch.Close()
 	results := make([][]byte, len(entries))
+	previousTerm := previous.GetTerm()
 	for offset, entry := range entries {
+		recovery.RecordTermEnd(applied, previousTerm, entry)
+		previousTerm = entry.GetTerm()
 		var err error
 		// No entry carries the format that a group was founded with.
 		mayActivate := offset == 0 && applied.GetMembership().GetVersion() == 1

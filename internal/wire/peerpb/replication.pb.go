@@ -210,8 +210,10 @@ type ReplicationAppliedState struct {
 	Cursor *ReplicationSnapshotCursor `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The applied entries before and after each recent fence, oldest first.
 	FenceBoundaries []*ReplicationPosition `protobuf:"bytes,5,rep,name=fence_boundaries,json=fenceBoundaries,proto3" json:"fence_boundaries,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From format 6 on, the last applied entry of each recent term before `term`, oldest first.
+	TermEnds      []*ReplicationPosition `protobuf:"bytes,6,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicationAppliedState) Reset() {
@@ -275,6 +277,13 @@ func (x *ReplicationAppliedState) GetCursor() *ReplicationSnapshotCursor {
 func (x *ReplicationAppliedState) GetFenceBoundaries() []*ReplicationPosition {
 	if x != nil {
 		return x.FenceBoundaries
+	}
+	return nil
+}
+
+func (x *ReplicationAppliedState) GetTermEnds() []*ReplicationPosition {
+	if x != nil {
+		return x.TermEnds
 	}
 	return nil
 }
@@ -944,7 +953,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"generation\x12#\n" +
 	"\ris_rebuilding\x18\v \x01(\bR\fisRebuilding\x12H\n" +
-	"\x0eformer_members\x18\x14 \x03(\v2!.tuvalo.peer.v1.ReplicationMemberR\rformerMembers\"\x9d\x02\n" +
+	"\x0eformer_members\x18\x14 \x03(\v2!.tuvalo.peer.v1.ReplicationMemberR\rformerMembers\"\xdf\x02\n" +
 	"\x17ReplicationAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
@@ -952,7 +961,8 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
 	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\x12N\n" +
-	"\x10fence_boundaries\x18\x05 \x03(\v2#.tuvalo.peer.v1.ReplicationPositionR\x0ffenceBoundaries\"?\n" +
+	"\x10fence_boundaries\x18\x05 \x03(\v2#.tuvalo.peer.v1.ReplicationPositionR\x0ffenceBoundaries\x12@\n" +
+	"\tterm_ends\x18\x06 \x03(\v2#.tuvalo.peer.v1.ReplicationPositionR\btermEnds\"?\n" +
 	"\x13ReplicationPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf9\n" +
@@ -1057,20 +1067,21 @@ var file_tuvalo_peer_v1_replication_proto_goTypes = []any{
 	(*ReplicationSnapshotChunk)(nil),  // 6: tuvalo.peer.v1.ReplicationSnapshotChunk
 }
 var file_tuvalo_peer_v1_replication_proto_depIdxs = []int32{
-	0, // 0: tuvalo.peer.v1.ReplicationMembership.members:type_name -> tuvalo.peer.v1.ReplicationMember
-	0, // 1: tuvalo.peer.v1.ReplicationMembership.former_members:type_name -> tuvalo.peer.v1.ReplicationMember
-	1, // 2: tuvalo.peer.v1.ReplicationAppliedState.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	5, // 3: tuvalo.peer.v1.ReplicationAppliedState.cursor:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
-	3, // 4: tuvalo.peer.v1.ReplicationAppliedState.fence_boundaries:type_name -> tuvalo.peer.v1.ReplicationPosition
-	1, // 5: tuvalo.peer.v1.ReplicationStatus.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	1, // 6: tuvalo.peer.v1.ReplicationStatus.pending_membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	5, // 7: tuvalo.peer.v1.ReplicationSnapshotChunk.base:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
-	2, // 8: tuvalo.peer.v1.ReplicationSnapshotChunk.applied:type_name -> tuvalo.peer.v1.ReplicationAppliedState
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: tuvalo.peer.v1.ReplicationMembership.members:type_name -> tuvalo.peer.v1.ReplicationMember
+	0,  // 1: tuvalo.peer.v1.ReplicationMembership.former_members:type_name -> tuvalo.peer.v1.ReplicationMember
+	1,  // 2: tuvalo.peer.v1.ReplicationAppliedState.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	5,  // 3: tuvalo.peer.v1.ReplicationAppliedState.cursor:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
+	3,  // 4: tuvalo.peer.v1.ReplicationAppliedState.fence_boundaries:type_name -> tuvalo.peer.v1.ReplicationPosition
+	3,  // 5: tuvalo.peer.v1.ReplicationAppliedState.term_ends:type_name -> tuvalo.peer.v1.ReplicationPosition
+	1,  // 6: tuvalo.peer.v1.ReplicationStatus.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	1,  // 7: tuvalo.peer.v1.ReplicationStatus.pending_membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	5,  // 8: tuvalo.peer.v1.ReplicationSnapshotChunk.base:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
+	2,  // 9: tuvalo.peer.v1.ReplicationSnapshotChunk.applied:type_name -> tuvalo.peer.v1.ReplicationAppliedState
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_replication_proto_init() }
