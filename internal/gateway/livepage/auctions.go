@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -28,8 +29,10 @@ type auctionState struct {
 	Name     string       `json:"name"`
 	Identity network.Hash `json:"identity"`
 	// Status is an auction.Status, or stateOpened.
-	Status       string      `json:"status"`
-	IsHalted     bool        `json:"halted"`
+	Status   string `json:"status"`
+	IsHalted bool   `json:"halted"`
+	// IsClosed means that the cutoff of the last closing round has passed.
+	IsClosed     bool        `json:"closed"`
 	Version      uint64      `json:"version"`
 	ClosingTimes []time.Time `json:"closing_times"`
 	OpeningTime  time.Time   `json:"opening_time"`
@@ -49,13 +52,14 @@ func listActions(permissions auction.Permissions) []string {
 	return actions
 }
 
-func (s *server) describeAuction(current *auction.Auction) auctionState {
+func (s *server) describeAuction(current *auction.Auction, status *tuvalov1.NodeStatus) auctionState {
 	getTime, terms := s.Schedule.GetChain().Genesis.GetTriggerTime, current.Terms
 	state := auctionState{
 		Name: current.Name, Identity: current.Identity, Status: string(current.Status), IsHalted: current.IsHalted, Version: current.Version,
 		ClosingTimes: convert.Map(current.ClosingRounds, getTime), OpeningTime: getTime(current.GetOpeningRound()),
 		EarliestTime: getTime(terms.EarliestRound), LatestTime: getTime(terms.LatestRound),
 		BeforeClose: listActions(terms.BeforeClose), AfterClose: listActions(terms.AfterClose),
+		IsClosed: uint64(current.GetClosingRound()) <= max(status.GetCutoffRound(), status.GetTriggeredRound()),
 	}
 	if current.Lock != nil && network.Round(current.Lock.Number) <= s.GetReleasedLock() {
 		state.Status = stateOpened
@@ -64,7 +68,7 @@ func (s *server) describeAuction(current *auction.Auction) auctionState {
 }
 
 // listNewestAuctions returns the market's last auctions, the newest first.
-func (s *server) listNewestAuctions(marketID network.Hash) []auctionState {
+func (s *server) listNewestAuctions(marketID network.Hash, status *tuvalov1.NodeStatus) []auctionState {
 	var newest []*auction.Auction
 	s.Auctions.View(func(state *auction.State) {
 		last := state.GetLastNumber()
@@ -74,7 +78,7 @@ func (s *server) listNewestAuctions(marketID network.Hash) []auctionState {
 			}
 		}
 	})
-	return convert.Map(newest, s.describeAuction)
+	return convert.Map(newest, func(current *auction.Auction) auctionState { return s.describeAuction(current, status) })
 }
 
 // lookUpAuction takes the name from the query, because a path cannot hold every text.
@@ -84,7 +88,7 @@ func (s *server) lookUpAuction(ctx context.Context, request *http.Request) ([]by
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(s.describeAuction(found))
+	return json.Marshal(s.describeAuction(found, s.GetStatus()))
 }
 
 // findAuction denies an auction only by a current log. description is what find looks for.

@@ -27,9 +27,11 @@ import (
 const maxReceiptCount = maxLookupsPerSecond / 2
 
 type receiptVerdict struct {
-	IsDue           bool               `json:"due"`
-	Round           network.Round      `json:"round"`
-	Auction         string             `json:"auction,omitempty"`
+	IsDue   bool          `json:"due"`
+	Round   network.Round `json:"round"`
+	Auction string        `json:"auction,omitempty"`
+	// IsCancellable means that the auction can still be cancelled, which would change the verdict.
+	IsCancellable   bool               `json:"cancellable,omitzero"`
 	BidID           bid.ID             `json:"bid_id"`
 	State           string             `json:"state"`
 	MayBeIncomplete bool               `json:"may_be_incomplete"`
@@ -167,6 +169,7 @@ func (s *server) findVerdict(ctx context.Context, receipt *proof.Receipt) (recei
 			verdict.State = stateCancelled
 			return verdict, nil
 		}
+		verdict.IsCancellable = found.IsPending() && (found.Terms.BeforeClose | found.Terms.AfterClose).Allows(auction.ActionCancel)
 	}
 	if uint64(receipt.Round) > s.GetStatus().GetReleasedRound() {
 		isStored, mayBeIncomplete, err := s.History.FindBid(ctx, verdict.Auction, receipt)

@@ -130,7 +130,7 @@ func (s *server) buildSnapshot() snapshot {
 		Keypers:  listKeypers(committee, reports), Rounds: s.listRounds(reports), Epochs: s.listEpochs(current),
 		DKG: status.GetDkg(), DKGKeyperCount: len(chain.GetLatestRoster().Keypers),
 		Anchors: status.GetAnchors(), CutoffMarginMillis: status.GetCutoffMarginMs(), NeededMarginMillis: status.GetNeededMarginMs(),
-		Markets: listMarkets(chain), Auctions: s.listNewestAuctions(chain.MarketID),
+		Markets: listMarkets(chain), Auctions: s.listNewestAuctions(chain.MarketID, status),
 	}
 	state.Committee.NeededCount = committee.Threshold
 	if status.SpareKeyperCount != nil {

@@ -32,13 +32,17 @@ function waitForSnapshot(signal, isAccepted) {
   });
 }
 
+function mayChange({ state, status, cancellable, anchor_status: anchorStatus }) {
+  return state === "missing" || anchorStatus === "undecided" || cancellable || CHANGING_STATUSES.has(status);
+}
+
 /** Repeats one form's question until its answer is final or the question is replaced. */
 class Lookup {
   #controller = new AbortController();
 
-  /** `drawAnswer` returns the message for an answer. `details` is hidden with the message. */
-  constructor(message, drawAnswer, details) {
-    Object.assign(this, { message, drawAnswer, details });
+  /** `drawAnswer` returns the message for an answer. `details` is hidden with the message. `repeatsAfterRefusal` suits a subject that may be created later. */
+  constructor(message, drawAnswer, details, { repeatsAfterRefusal = false } = {}) {
+    Object.assign(this, { message, drawAnswer, details, repeatsAfterRefusal });
   }
 
   clearAnswer() {
@@ -62,8 +66,7 @@ class Lookup {
       if (attemptCount === 0) this.message.closest("section").scrollIntoView({ block: "nearest" });
       const retryAt = performance.now() + RETRY_DELAY_MS;
       const pendingRounds = answers.filter(({ state }) => state === "pending").map(({ round }) => round);
-      const mayChange = ({ state, status, anchor_status: anchorStatus }) => state === "missing" || anchorStatus === "undecided" || CHANGING_STATUSES.has(status);
-      const needsRetry = isRetryable || answers.some(mayChange);
+      const needsRetry = isRetryable || (!answer && this.repeatsAfterRefusal) || answers.some(mayChange);
       if (needsRetry) await waitForSnapshot(signal, () => performance.now() >= retryAt);
       else if (pendingRounds.length > 0) await waitForSnapshot(signal, (state) => state.released_round >= Math.min(...pendingRounds));
       else return;
@@ -106,10 +109,12 @@ function drawAuction(auction) {
   const earlierCloses = auction.closing_times.length > 1 ? `; bids for the ${auction.closing_times.length - 1} earlier closing time(s) count too` : "";
   const fields = {
     status: {
-      scheduled: `Scheduled, version ${auction.version}`,
-      halted: "Halted: it takes no bids until it is resumed",
+      scheduled: auction.closed ? `Closed, version ${auction.version}: it takes no bids` : `Scheduled, version ${auction.version}`,
+      halted: "Halted: it takes no bids unless it is resumed",
       cancelled: "Cancelled: its key is never released",
-      locked: auction.halted ? "Halted and locked: it takes no more bids, and can no longer change" : "Locked: it can no longer change",
+      locked: auction.halted || auction.closed
+        ? `${auction.halted ? "Halted" : "Closed"} and locked: it takes no more bids, and can no longer change`
+        : "Locked: it can no longer change",
       opened: "Opened: its key is released",
     }[auction.status],
     closes: formatInstant(auction.closing_times.at(-1)) + earlierCloses,
@@ -141,7 +146,7 @@ function describeVerdict({ bid_id: bidId, round, auction, state, due, anchor_sta
 }
 
 const roundLookup = new Lookup(getElement("round-message"), drawRound, getElement("round-details"));
-const auctionLookup = new Lookup(getElement("auction-message"), drawAuction, getElement("auction-details"));
+const auctionLookup = new Lookup(getElement("auction-message"), drawAuction, getElement("auction-details"), { repeatsAfterRefusal: true });
 const receiptLookup = new Lookup(getElement("receipt-message"), describeVerdict);
 
 function showAddressedRound() {

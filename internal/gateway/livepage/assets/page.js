@@ -81,15 +81,32 @@ function drawRounds(state) {
 /** A link must not change between the viewer's choice and its activation. A touch screen keeps :hover after a tap. */
 const isSelecting = (table) => table.matches(":focus-within") || (table.matches(":hover") && matchMedia("(hover: hover)").matches);
 
+function describeAuctionStatus({ status, halted, closed }) {
+  if (status === "scheduled") return closed ? "closed" : status;
+  return status === "locked" && (halted || closed) ? `${halted ? "halted" : "closed"} and locked` : status;
+}
+
+/** Returns the cells after the name. `auction` is undefined if the row is kept for the viewer, but newer auctions have replaced it. */
+function listAuctionCells(auction) {
+  if (!auction) return ["no longer listed", "", ""];
+  const formatDate = (text) => new Date(text).toISOString().slice(0, 19).replace("T", " ");
+  const opening = formatDate(auction.opening_time);
+  return [describeAuctionStatus(auction), formatDate(auction.closing_times.at(-1)), { cancelled: "never", halted: `by ${opening}` }[auction.status] ?? opening];
+}
+
 function drawAuctions({ auctions = [] }) {
   const isAddressed = new URLSearchParams(location.search).has("auction");
   for (const section of document.querySelectorAll(".auctions")) section.hidden = auctions.length === 0 && !isAddressed;
-  if (isSelecting(getElement("auctions"))) return;
-  const formatDate = (text) => new Date(text).toISOString().slice(0, 19).replace("T", " ");
-  drawChildren(getElement("auctions"), "tr", auctions, (row, { name, status, halted, closing_times: closingTimes, opening_time: openingTime }) => {
-    const opening = { cancelled: "never", halted: `by ${formatDate(openingTime)}` }[status] ?? formatDate(openingTime);
-    row.classList.toggle("warning", halted && status !== "opened");
-    drawChildren(row, "td", [name, halted && status === "locked" ? "halted and locked" : status, formatDate(closingTimes.at(-1)), opening], (cell, text, index) => {
+  const table = getElement("auctions");
+  // A selection keeps each link in its row, and the other cells stay current.
+  const isPaused = isSelecting(table);
+  const names = isPaused ? Array.from(table.querySelectorAll("a"), (link) => link.textContent) : auctions.map(({ name }) => name);
+  const hasHiddenRows = auctions.some(({ name }) => !names.includes(name));
+  setText(getElement("auctions-detail"), hasHiddenRows ? "newer ones wait while you select one" : "the newest of this market");
+  drawChildren(table, "tr", names, (row, name) => {
+    const auction = auctions.find((listed) => listed.name === name);
+    row.classList.toggle("warning", Boolean(auction?.halted) && auction.status !== "opened");
+    drawChildren(row, "td", [name, ...listAuctionCells(auction)], (cell, text, index) => {
       if (index > 0) setText(cell, text);
       else drawChildren(cell, "a", [text], (link) => setText(Object.assign(link, { href: `?${new URLSearchParams({ auction: name })}` }), text));
     });
