@@ -58,6 +58,9 @@ type Options struct {
 	// AcceptIncomplete returns rounds that may lack acknowledged bids, with
 	// proof.BidRoot.MayBeIncomplete set, instead of failing with ErrIncomplete.
 	AcceptIncomplete bool
+	// AcceptUnwitnessed returns rounds whose close no keyper has confirmed, with proof.BidRoot.IsUnwitnessed
+	// set, instead of waiting until the gateways or the registry reach the keypers again.
+	AcceptUnwitnessed bool
 	// IncludeDenials puts the registry's denials of an unanchored round into inclusion proofs, proofs and exports.
 	// Without them an offline verifier finds such a round undecided. Verifiers from before denials refuse a file that has any.
 	IncludeDenials bool

@@ -72,7 +72,11 @@ func TestGatewayOpensRoundsWhileCutOffFromTheKeypers(t *testing.T) {
 func TestRoundOpensIfOnlyTheClientReachesItsRelease(t *testing.T) {
 	t.Parallel()
 	ctx := devnettest.NewContext(t)
-	cluster, connection, exchange, round := submitToNewCluster(ctx, t)
+	cluster, connection, _, round := submitToNewCluster(ctx, t)
+	// The round closes only once no node reaches the keypers.
+	accepting := check(client.Connect(ctx, cluster.Genesis, client.Options{AcceptUnwitnessed: true}))
+	defer accepting.Close()
+	exchange := check(accepting.NewExchange(cluster.ExchangeKey))
 	gatewayAddress := cluster.GetNodes(network.RoleGateway)[0].PeerAddress
 	cluster.Links.Block(func(from, _ string) bool { return from == gatewayAddress })
 	release := check(connection.GetRelease(ctx, round))
@@ -81,6 +85,7 @@ func TestRoundOpensIfOnlyTheClientReachesItsRelease(t *testing.T) {
 	opened, err := exchange.OpenRound(ctx, round)
 	require.NoError(t, err)
 	require.Equal(t, release, opened.Release)
+	require.True(t, opened.Root.IsUnwitnessed)
 	require.Len(t, opened.Bids, 1)
 	require.Equal(t, "1250", string(opened.Bids[0].Payload))
 }

@@ -28,9 +28,10 @@ const (
 // schemeTransport negotiates the HTTP version over TLS, because a proxy may speak only HTTP/1.1. Plain HTTP
 // leads to a node on loopback, which is known to speak HTTP/2. One http.Transport cannot do both.
 type schemeTransport struct {
-	secure, plain    *http.Transport
-	acceptIncomplete bool
-	backlog          *uplinkBacklog
+	secure, plain *http.Transport
+	// acceptHeaders are set to "true" in each request.
+	acceptHeaders []string
+	backlog       *uplinkBacklog
 	// isPinned is set if TLS authenticates the node itself, so that no proxy can have written a response.
 	isPinned bool
 	// usesHTTP1 is set by the first such response. discards limits discardUncheckedConnections.
@@ -76,7 +77,13 @@ func newHTTPClient(options Options) *http.Client {
 			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: maxPingTimeout},
 		}
 	}
-	transport := &schemeTransport{secure: newTransport(), plain: newTransport(), acceptIncomplete: options.AcceptIncomplete, backlog: backlog}
+	transport := &schemeTransport{secure: newTransport(), plain: newTransport(), backlog: backlog}
+	if options.AcceptIncomplete {
+		transport.acceptHeaders = append(transport.acceptHeaders, tuvalov1.AcceptIncompleteHeader)
+	}
+	if options.AcceptUnwitnessed {
+		transport.acceptHeaders = append(transport.acceptHeaders, tuvalov1.AcceptUnwitnessedHeader)
+	}
 	transport.discards.Interval = discardInterval
 	transport.isolated.entries = map[roundTransportKey]*roundTransport{}
 	transport.plain.Protocols.SetUnencryptedHTTP2(true)
@@ -96,9 +103,9 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if gate, hasGate := request.Context().Value(uploadGateKey{}).(*uploadGate); hasGate && gate.isolatedRound != 0 {
 		transport = t.isolated.acquireTransport(request.Context(), transport, gate.isolatedRound)
 	}
-	if t.acceptIncomplete {
+	for _, name := range t.acceptHeaders {
 		request = request.Clone(request.Context())
-		request.Header.Set(tuvalov1.AcceptIncompleteHeader, "true")
+		request.Header.Set(name, "true")
 	}
 	var watched atomic.Pointer[watchedConn]
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { watched.Store(watchConnection(info.Conn)) }}

@@ -24,6 +24,9 @@ type BidRoot struct {
 	// MayBeIncomplete is set if the gateways were recovered from a lost majority, so that
 	// the round may lack acknowledged bids, and an earlier root for it may differ.
 	MayBeIncomplete bool `json:"may_be_incomplete,omitzero"`
+	// IsUnwitnessed is set if the keypers had not confirmed the round's close, so that a restore of both the gateways and
+	// the registry could change its bids without a mark. It can end at any time, so the signature and saved evidence omit it.
+	IsUnwitnessed bool `json:"-"`
 	GatewaySignature
 }
 

@@ -80,7 +80,7 @@ func newAuctionOpenCommand() *cobra.Command {
 		} else if status != proof.Anchored {
 			printNote(command, "auction %s is %s", opened.Auction.Name, describeAnchor(status))
 		}
-		return printBidLines(command, bids, len(opened.ListIncompleteClosingRounds()) > 0)
+		return printBidLines(command, bids, proof.BidRoot{MayBeIncomplete: len(opened.ListIncompleteClosingRounds()) > 0})
 	})
 }
 

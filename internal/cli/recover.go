@@ -44,6 +44,9 @@ func warnIfIncomplete(command *cobra.Command, root proof.BidRoot) {
 	if root.MayBeIncomplete {
 		printNote(command, "warning: round %d may lack acknowledged bids, because the gateways were recovered", root.Round)
 	}
+	if root.IsUnwitnessed {
+		printNote(command, "warning: no keyper has confirmed the close of round %d, so a restore of the gateways and the registry can change it", root.Round)
+	}
 }
 
 func newRecoverCommand() *cobra.Command {

@@ -78,12 +78,15 @@ func printBids(command *cobra.Command, output *bufio.Writer, bids []client.Opene
 	})
 }
 
-// printBidLines writes one line for each bid. In JSON, each line has the mark of its round or auction.
-func printBidLines(command *cobra.Command, bids []client.OpenedBid, mayBeIncomplete bool) error {
+// printBidLines writes one line for each bid. In JSON, each line has the labels of root.
+func printBidLines(command *cobra.Command, bids []client.OpenedBid, root proof.BidRoot) error {
 	output, asJSON := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize), isJSON(command)
 	printFormattedBids(command, output, bids, "", func(text []byte, opened client.OpenedBid) []byte {
-		if text = appendBid(text, opened, asJSON); asJSON && mayBeIncomplete {
+		if text = appendBid(text, opened, asJSON); asJSON && root.MayBeIncomplete {
 			text = append(text[:len(text)-len("}")], `,"may_be_incomplete":true}`...)
+		}
+		if asJSON && root.IsUnwitnessed {
+			text = append(text[:len(text)-len("}")], `,"is_unwitnessed":true}`...)
 		}
 		return append(text, '\n')
 	})
@@ -249,7 +252,7 @@ func addRecomputeFlag(command *cobra.Command) func(*session, *client.OpenedRound
 func newRoundOpenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "open N|+N|latest", Short: "Wait for a round and print its bids in plaintext, one per line", Args: cobra.MaximumNArgs(1)}
 	recomputeRound := addRecomputeFlag(command)
-	return attachOpening(command, sessionFlags{}, func(s *session, opened *client.OpenedRound) error {
+	return attachOpening(command, sessionFlags{printsRounds: true}, func(s *session, opened *client.OpenedRound) error {
 		if err := recomputeRound(s, opened); err != nil {
 			return err
 		}
@@ -259,6 +262,6 @@ func newRoundOpenCommand() *cobra.Command {
 		} else if opened.Anchor == nil {
 			printNote(command, "round %d is %s", opened.Release.Round, describeAnchor(opened.AnchorStatus))
 		}
-		return printBidLines(command, opened.Bids, opened.Root.MayBeIncomplete)
+		return printBidLines(command, opened.Bids, opened.Root)
 	})
 }

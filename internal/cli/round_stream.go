@@ -76,7 +76,7 @@ func newRoundStreamCommand() *cobra.Command {
 	flags.StringVar(&r.adminAddress, "admin-listen", "", "serve /metrics, which count each worker's wrong results, at this `HOST:PORT`")
 	flags.StringVar(&r.exportPath, "export-dir", "",
 		"also export each round below `DIRECTORY`, 10,000 per subdirectory: round 12345 to 0000010000/round-12345.jsonl")
-	attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true, savesEvidence: true, outlastsOutages: true, beforeConnect: r.openCursor},
+	attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true, printsRounds: true, savesEvidence: true, outlastsOutages: true, beforeConnect: r.openCursor},
 		func(*session, []string) error { return r.run() })
 	runSession := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -319,6 +319,7 @@ type openedRoundOutput struct {
 	Anchored        bool               `json:"anchored"`
 	AnchorStatus    proof.AnchorStatus `json:"anchor_status"`
 	MayBeIncomplete bool               `json:"may_be_incomplete,omitzero"`
+	IsUnwitnessed   bool               `json:"is_unwitnessed,omitzero"`
 }
 
 // printOpenedRound prints the round with its signature or, if isEarly is set, first the round and then its release.
@@ -342,6 +343,7 @@ func (s *session) printRoundWithBids(opened *client.OpenedRound) error {
 	header := openedRoundOutput{
 		releaseOutput: s.describeRelease(opened.Release), Signature: opened.Release.Signature,
 		BidRoot: opened.Root.Root, Anchored: opened.Anchor != nil, AnchorStatus: opened.AnchorStatus, MayBeIncomplete: opened.Root.MayBeIncomplete,
+		IsUnwitnessed: opened.Root.IsUnwitnessed,
 	}
 	header.ReceivedAt = time.Now().UTC()
 	warnIfIncomplete(s.command, opened.Root)

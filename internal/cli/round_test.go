@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 func TestChunksOfBidsArePrintedInOrder(t *testing.T) {
@@ -45,7 +46,7 @@ func TestEachJSONLineShowsTheMark(t *testing.T) {
 		command := &cobra.Command{}
 		command.Flags().Bool("json", true, "")
 		command.SetOut(&output)
-		require.NoError(t, printBidLines(command, make([]client.OpenedBid, 2), mayBeIncomplete))
+		require.NoError(t, printBidLines(command, make([]client.OpenedBid, 2), proof.BidRoot{MayBeIncomplete: mayBeIncomplete}))
 		require.Equal(t, 2, strings.Count(output.String(), "\n"))
 		for line := range strings.Lines(output.String()) {
 			var fields map[string]any

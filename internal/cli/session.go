@@ -72,6 +72,8 @@ type sessionFlags struct {
 	pinnable bool
 	// readsBids adds --accept-incomplete, --openers and --trust-gateway-keys.
 	readsBids bool
+	// printsRounds adds --accept-unwitnessed.
+	printsRounds bool
 	// savesEvidence adds --include-denials.
 	savesEvidence bool
 	// archivesRounds sets --accept-incomplete and --include-denials, and omits both flags: the evidence shows a round's state.
@@ -154,6 +156,10 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 	} else if flags.readsBids {
 		command.Flags().BoolVar(&options.AcceptIncomplete, "accept-incomplete", false,
 			"also read rounds that may lack acknowledged bids after a recovery of the gateways")
+	}
+	if flags.printsRounds {
+		command.Flags().BoolVar(&options.AcceptUnwitnessed, "accept-unwitnessed", false,
+			"also read rounds whose close no keyper has confirmed, which a restore of the gateways and the registry can change without a mark")
 	}
 	if flags.savesEvidence {
 		command.Flags().BoolVar(&options.IncludeDenials, includeDenialsFlag, false,

@@ -68,13 +68,15 @@ func (s *Store) ListValues(group Group, name string) (values [][]byte) {
 	return values
 }
 
-// checkRequest checks no signature: the mesh has authenticated caller, and a false one harms only its own group.
+// checkRequest checks only the signature of a relayed entry. The mesh has authenticated caller, whose own false one harms only its group.
 func (s *Store) checkRequest(caller network.Identity, request *peerpb.QuorumRequest) error {
 	if e := request.GetEntry(); e != nil {
 		if err := checkEntry(e); err != nil {
 			return err
 		}
-		if network.Identity(e.GetSigner()) != caller || !s.client.topology.IsMember(Group(e.GetGroup()), caller) {
+		signer, topology := network.Identity(e.GetSigner()), s.client.topology
+		isRelayed := signer != caller && topology.IsMember(RegistryGroup, caller) && s.client.verifyEntry(e) == nil
+		if signer != caller && !isRelayed || !topology.IsMember(Group(e.GetGroup()), signer) {
 			return fmt.Errorf("%s is not the entry's signer, or no member of group %x", caller, e.GetGroup())
 		}
 	}

@@ -1196,8 +1196,11 @@ type BidRoot struct {
 	// The gateways were recovered from a lost majority, and the round may lack acknowledged bids. The signature
 	// covers this. Such a round is refused unless the request has the header "Tuvalo-Accept-Incomplete: true".
 	MayBeIncomplete bool `protobuf:"varint,7,opt,name=may_be_incomplete,json=mayBeIncomplete,proto3" json:"may_be_incomplete,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No keyper has confirmed the round's close, so a restore of both the gateways and the registry could change its bids without a mark.
+	// The signature does not cover this. Such a round is unavailable unless the request has the header "Tuvalo-Accept-Unwitnessed: true".
+	IsUnwitnessed bool `protobuf:"varint,8,opt,name=is_unwitnessed,json=isUnwitnessed,proto3" json:"is_unwitnessed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BidRoot) Reset() {
@@ -1275,6 +1278,13 @@ func (x *BidRoot) GetSignature() []byte {
 func (x *BidRoot) GetMayBeIncomplete() bool {
 	if x != nil {
 		return x.MayBeIncomplete
+	}
+	return false
+}
+
+func (x *BidRoot) GetIsUnwitnessed() bool {
+	if x != nil {
+		return x.IsUnwitnessed
 	}
 	return false
 }
@@ -3257,7 +3267,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x1cGetFirstUnopenedRoundRequest\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"5\n" +
 	"\x1dGetFirstUnopenedRoundResponse\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\"\xdb\x01\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\"\x82\x02\n" +
 	"\aBidRoot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tbid_count\x18\x02 \x01(\x04R\bbidCount\x12\x12\n" +
@@ -3265,7 +3275,8 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\agateway\x18\x04 \x01(\fR\agateway\x12%\n" +
 	"\x0eroster_version\x18\x05 \x01(\x04R\rrosterVersion\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12*\n" +
-	"\x11may_be_incomplete\x18\a \x01(\bR\x0fmayBeIncomplete\"D\n" +
+	"\x11may_be_incomplete\x18\a \x01(\bR\x0fmayBeIncomplete\x12%\n" +
+	"\x0eis_unwitnessed\x18\b \x01(\bR\risUnwitnessed\"D\n" +
 	"\x11GetBidRootRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x19\n" +
 	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"h\n" +

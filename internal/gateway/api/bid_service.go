@@ -97,7 +97,7 @@ func (s *bidService) GetInclusion(ctx context.Context, request *connect.Request[
 	}
 	inclusion, err := s.trees.WaitInclusion(ctx, set.key, bidHash)
 	if err == nil {
-		err = s.signer.signRoot(&inclusion.Root)
+		err = s.signer.signRoot(ctx, &inclusion.Root)
 	}
 	if err != nil {
 		return nil, convertError(err)

@@ -55,6 +55,10 @@ func (g callGuard) serveRead(ctx context.Context, read func(context.Context) err
 }
 
 func (g callGuard) checkResponse(ctx context.Context, header http.Header, request any) error {
+	// This can wait, so the caller's authority is checked after it.
+	if err := checkWitnessed(ctx, g.barrier, request); err != nil {
+		return err
+	}
 	source := getCaller(ctx)
 	if _, hasRound := request.(interface{ GetRound() uint64 }); hasRound || source != nil {
 		if err := g.barrier.RegistryState.WaitRecent(ctx); err != nil {
@@ -151,7 +155,7 @@ func (g callGuard) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			g.audit.logAct(source, request.Any())
 			return g.serveAct(replication.WithProposalCheck(ctx, check), request, next)
 		}
-		err = g.serveRead(ctx, func(ctx context.Context) (err error) {
+		err = g.serveRead(withUnwitnessedHeader(ctx, request.Header()), func(ctx context.Context) (err error) {
 			response, err = next(ctx, request)
 			return cmp.Or(g.checkResponse(ctx, request.Header(), request.Any()), err)
 		})
@@ -168,7 +172,7 @@ func (g callGuard) WrapStreamingClient(next connect.StreamingClientFunc) connect
 
 func (g callGuard) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		return g.serveRead(ctx, func(ctx context.Context) error {
+		return g.serveRead(withUnwitnessedHeader(ctx, stream.RequestHeader()), func(ctx context.Context) error {
 			check := func(request any) error { return g.checkResponse(ctx, stream.RequestHeader(), request) }
 			return next(ctx, &guardedStream{StreamingHandlerConn: stream, check: check})
 		})

@@ -31,6 +31,9 @@ func (h publicHistory) WaitProof(ctx context.Context, round network.Round) (*pro
 
 func (h publicHistory) WaitRoot(ctx context.Context, round network.Round) (proof.BidRoot, error) {
 	response, err := h.bids.GetBidRoot(ctx, connect.NewRequest(&tuvalov1.GetBidRootRequest{Round: uint64(round)}))
+	if err == nil {
+		err = h.bids.barrier.WaitWitnessed(ctx, round)
+	}
 	if err != nil {
 		return proof.BidRoot{}, err
 	}
@@ -40,6 +43,9 @@ func (h publicHistory) WaitRoot(ctx context.Context, round network.Round) (proof
 func (h publicHistory) WaitInclusion(ctx context.Context, auctionName string, round network.Round, bidHash network.Hash) (proof.Inclusion, error) {
 	request := &tuvalov1.GetInclusionRequest{Auction: auctionName, Round: uint64(round), BidHash: bidHash[:], IncludeAnchorStatus: true}
 	response, err := h.bids.GetInclusion(ctx, connect.NewRequest(request))
+	if err == nil {
+		err = h.bids.barrier.WaitWitnessed(ctx, round)
+	}
 	if err != nil {
 		return proof.Inclusion{}, err
 	}

@@ -91,6 +91,9 @@ func (s *proofService) addBidSets(ctx context.Context, proofs []proof.Proof) ([]
 			continue
 		}
 		root, err := s.signer.waitSignedRoot(ctx, target.Release.Round)
+		if err == nil {
+			err = s.barrier.WaitWitnessed(ctx, root.Round)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -63,10 +63,12 @@ func (s *signer) signTimes(key network.Round, bodies []bidlog.Body) (*tuvalov1.R
 	return convert.EncodeSignedTimes(times), err
 }
 
-func (s *signer) signRoot(root *proof.BidRoot) error {
+func (s *signer) signRoot(ctx context.Context, root *proof.BidRoot) error {
 	signingID, rosterVersion, err := s.findSigningContext(root.Round)
 	if err == nil {
 		root.MayBeIncomplete, root.Round = s.barrier.GetIncompleteRounds().Contains(root.Round), setkey.GetRound(root.Round)
+		// The response to any other caller waits until the label would be false.
+		root.IsUnwitnessed = acceptsUnwitnessed(ctx) && s.barrier.IsUnwitnessed(root.Round)
 		root.Sign(s.key, signingID, rosterVersion)
 	}
 	return err
@@ -78,7 +80,7 @@ func (s *signer) waitSignedRoot(ctx context.Context, round network.Round) (root 
 		root, err = s.trees.WaitPublicRoot(ctx, round)
 	}
 	if err == nil {
-		err = s.signRoot(&root)
+		err = s.signRoot(ctx, &root)
 	}
 	return root, err
 }
@@ -94,7 +96,7 @@ func (s *signer) encodeSignedBidSet(set proof.BidSet) (*tuvalov1.SignedBidSet, e
 // encodeEvidence returns the signed root of set, and what is known about its anchor.
 func (s *signer) encodeEvidence(ctx context.Context, set proof.BidSet) (*tuvalov1.BidRoot, anchor.Decision, error) {
 	root := set.GetRoot()
-	if err := s.signRoot(&root); err != nil {
+	if err := s.signRoot(ctx, &root); err != nil {
 		return nil, anchor.Decision{}, err
 	}
 	decision, err := s.anchors.FindDecision(ctx, set)

@@ -18,9 +18,13 @@ import (
 const (
 	// announcementSpacing combines the closes of a backlog.
 	announcementSpacing = 10 * time.Millisecond
-	// keyperTimeout is how long a bid set or a proof waits for the keypers. A released round must open within 3 s without them.
+	// keyperTimeout is how long a caller that accepts an unwitnessed bid set waits for the keypers. It must open within 3 s.
 	keyperTimeout = time.Second
+	// keyperRetryDelay follows a failed call of the keypers, and adds to the opening time after their outage.
+	keyperRetryDelay = 100 * time.Millisecond
 )
+
+var errNotCopied = errors.New("the keypers have not confirmed this gateway's position in the bid log; start them, or repair their links to the gateways or the registry")
 
 // announcedState is what no restore of the gateways' disks can change undetected.
 type announcedState struct {
@@ -44,9 +48,13 @@ type announcer struct {
 	witness *witness.Client
 
 	mutex sync.Mutex
-	// announced is what the registry knows, and copied what has been sent to the keypers, until their confirmation or keyperTimeout.
+	// announced is what the registry knows, and copied what the keypers have confirmed.
 	announced, copied announcedState
-	changed           wakeup.Broadcast
+	// attemptedRound is the last closed round whose first call of the keypers has failed or has taken keyperTimeout.
+	attemptedRound network.Round
+	// requestedCopy covers copied and the calls in flight.
+	requestedCopy announcedState
+	changed       wakeup.Broadcast
 	// setReadAt and proofReadAt are the last times at which a reader of bid sets or of proofs needed copied.
 	// Only a gateway with readers calls the keypers, whom all markets share.
 	setReadAt, proofReadAt time.Time
@@ -60,10 +68,10 @@ func (a *announcer) getAnnounced() announcedState {
 }
 
 // findReaders also counts a recent read, so that the next round is copied before its reader arrives.
-func (a *announcer) findReaders() (hasSetReaders, hasProofReaders bool) {
+func (a *announcer) findReaders() (hasSetReaders, hasProofReaders bool, requestedCopy announcedState) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return time.Since(a.setReadAt) < ReplicationTimeout, time.Since(a.proofReadAt) < ReplicationTimeout
+	return time.Since(a.setReadAt) < ReplicationTimeout, time.Since(a.proofReadAt) < ReplicationTimeout, a.requestedCopy.merge(a.copied)
 }
 
 // run announces each close at once, so that its round normally does not wait.
@@ -71,25 +79,19 @@ func (a *announcer) findReaders() (hasSetReaders, hasProofReaders bool) {
 func (a *announcer) run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	var requestedCopy announcedState
+	var awaited *pendingNotice
 	for wakeup.Sleep(ctx, announcementSpacing) {
 		progressed, attested, copyDue := a.log.WatchProgress(), a.log.WatchAttestations(), a.copyDue.GetChannel()
 		var next announcedState
 		position := a.witness.ReadPosition(func() {
 			next = announcedState{a.log.GetProgress().ClosedThrough, a.log.GetAttestationChanges().Version}
 		})
+		awaited = a.followNotices(awaited, &pendingNotice{position, next})
 		copyState := func(state announcedState, announce func(context.Context, witness.Position) error) {
-			requestedCopy = requestedCopy.merge(state)
-			calls.Go(func() {
-				callContext, cancel := context.WithTimeout(ctx, keyperTimeout)
-				defer cancel()
-				// Each acknowledged bid of the round has its own confirmation, so a failure puts only unacknowledged ones at risk.
-				if _ = announce(callContext, position); ctx.Err() == nil {
-					a.raiseState(&a.copied, state)
-				}
-			})
+			a.raiseState(&a.requestedCopy, state)
+			calls.Go(func() { a.copyState(ctx, state, func(ctx context.Context) error { return announce(ctx, position) }) })
 		}
-		switch hasSetReaders, hasProofReaders := a.findReaders(); {
+		switch hasSetReaders, hasProofReaders, requestedCopy := a.findReaders(); {
 		case hasProofReaders && next.attestationVersion > requestedCopy.attestationVersion:
 			copyState(next, a.witness.AnnounceToKeypers)
 		case hasSetReaders && next.closedRound > requestedCopy.closedRound:
@@ -98,7 +100,6 @@ func (a *announcer) run(ctx context.Context) error {
 		if next.isAheadOf(a.getAnnounced()) {
 			calls.Go(func() {
 				if a.witness.Announce(ctx, position) == nil { // The next call repeats a failed one.
-					a.log.ForgetAttestationChanges(next.attestationVersion)
 					a.raiseState(&a.announced, next)
 				}
 			})
@@ -114,23 +115,68 @@ func (a *announcer) run(ctx context.Context) error {
 	return nil
 }
 
+// pendingNotice is a state that the leader's next confirmations will cover.
+type pendingNotice struct {
+	position witness.Position
+	state    announcedState
+}
+
+// followNotices lets copied advance without a reader, so that a later outage of the keypers holds back no earlier round.
+// It returns the one of its arguments to pass as awaited next time.
+func (a *announcer) followNotices(awaited, current *pendingNotice) *pendingNotice {
+	a.raiseState(&a.copied, announcedState{closedRound: a.witness.GetKeyperClosedRound()})
+	if awaited == nil {
+		return current
+	}
+	isNoticed, isPossible := a.witness.HasKeyperNotice(awaited.position)
+	if isNoticed {
+		a.raiseState(&a.copied, awaited.state)
+	} else if isPossible {
+		return awaited
+	}
+	return current
+}
+
+// copyState makes run repeat announce if that fails.
+func (a *announcer) copyState(ctx context.Context, state announcedState, announce func(context.Context) error) {
+	markAttempted := func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.attemptedRound = max(a.attemptedRound, state.closedRound)
+		a.changed.Notify()
+	}
+	defer time.AfterFunc(keyperTimeout, markAttempted).Stop()
+	ctx, cancel := context.WithTimeout(ctx, ReplicationTimeout)
+	defer cancel()
+	if announce(ctx) == nil {
+		a.raiseState(&a.copied, state)
+		return
+	}
+	markAttempted()
+	wakeup.Sleep(ctx, keyperRetryDelay)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.requestedCopy = announcedState{}
+	a.copyDue.Notify()
+}
+
 func (a *announcer) raiseState(state *announcedState, next announcedState) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	*state = state.merge(next)
-	a.changed.Notify()
+	if next.isAheadOf(*state) {
+		*state = state.merge(next)
+		a.log.ForgetAttestationChanges(min(a.announced.attestationVersion, a.copied.attestationVersion))
+		a.changed.Notify()
+	}
 }
 
-// waitUntil returns once the registry knows atRegistry and the keypers know atKeypers.
-func (a *announcer) waitUntil(ctx context.Context, atRegistry, atKeypers announcedState) error {
+// waitUntil returns once check, which it calls with the mutex, reports both witnesses. readAt is that of the caller's kind of reader.
+func (a *announcer) waitUntil(ctx context.Context, readAt *time.Time, check func() (isAnnounced, isCopied bool)) error {
 	for deadline := time.Now().Add(ReplicationTimeout); ; {
 		a.mutex.Lock()
-		isAnnounced, isCopied, changed := !atRegistry.isAheadOf(a.announced), !atKeypers.isAheadOf(a.copied), a.changed.GetChannel()
-		if atKeypers.closedRound > 0 {
-			a.setReadAt = time.Now()
-		} else {
-			a.proofReadAt = time.Now()
-		}
+		isAnnounced, isCopied := check()
+		changed := a.changed.GetChannel()
+		*readAt = time.Now()
 		a.mutex.Unlock()
 		if !isCopied {
 			a.copyDue.Notify()
@@ -139,44 +185,70 @@ func (a *announcer) waitUntil(ctx context.Context, atRegistry, atKeypers announc
 		}
 		if timeout := time.Until(deadline); timeout <= 0 || !wakeup.Wait(ctx, changed, timeout) {
 			if isAnnounced {
-				return errors.Join(errors.New("the keypers have not confirmed this gateway's position in the bid log"), ctx.Err())
+				return errors.Join(errNotCopied, ctx.Err())
 			}
 			return errors.Join(errors.New("no registry majority has confirmed this gateway's position in the bid log"), ctx.Err())
 		}
 	}
 }
 
-// waitClosed returns once round has its final bid set.
+// waitClosed returns once round has its bid set, which is final unless isUnwitnessed reports it.
 func (a *announcer) waitClosed(ctx context.Context, round network.Round) error {
 	if round = setkey.GetRound(round); round > a.getAnnounced().closedRound {
 		if err := a.log.WaitClosed(ctx, round); err != nil {
 			return err
 		}
 	}
-	return a.waitUntil(ctx, announcedState{closedRound: round}, announcedState{closedRound: round})
+	return a.waitUntil(ctx, &a.setReadAt, func() (isAnnounced, isCopied bool) {
+		return round <= a.announced.closedRound, round <= max(a.copied.closedRound, a.attemptedRound)
+	})
+}
+
+// isUnwitnessed reports whether waitClosed can have returned for round without the keypers' confirmation.
+func (a *announcer) isUnwitnessed(round network.Round) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return round > a.copied.closedRound && round <= a.attemptedRound
+}
+
+func (a *announcer) waitWitnessed(ctx context.Context, round network.Round) error {
+	if !a.isUnwitnessed(round) {
+		return nil
+	}
+	return a.waitUntil(ctx, &a.setReadAt, func() (isAnnounced, isCopied bool) { return true, round <= a.copied.closedRound })
 }
 
 // waitAttested returns once the attestations that have been read of the rounds through last are final.
 func (a *announcer) waitAttested(ctx context.Context, last network.Round) error {
-	firstChanged := a.log.GetAttestationChanges().FirstRound
-	return a.waitForAttestationVersion(ctx, firstChanged != 0 && last >= firstChanged)
+	return a.waitForAttestationVersion(ctx, func() bool {
+		firstChanged := a.log.GetAttestationChanges().FirstRound
+		return firstChanged != 0 && last >= firstChanged
+	})
 }
 
-// waitForFinalProofs returns once proofs, which have been read, are final. One that was announced
-// before needs no registry, even if a late keyper has attested since, so it can be exported while the registry is down.
+// waitForFinalProofs returns once proofs, which have been read, are final. One that both witnesses have confirmed
+// before needs neither, even if a late keyper has attested since, so it can be exported while they are down.
 func (a *announcer) waitForFinalProofs(ctx context.Context, proofs []proof.Proof, keyOffset network.Round) error {
-	return a.waitForAttestationVersion(ctx, slices.ContainsFunc(proofs, func(read proof.Proof) bool {
-		read.Release.Round += keyOffset
-		return a.log.MayHaveChangedProof(read)
-	}))
+	return a.waitForAttestationVersion(ctx, func() bool {
+		return slices.ContainsFunc(proofs, func(read proof.Proof) bool {
+			read.Release.Round += keyOffset
+			return a.log.MayHaveChangedProof(read)
+		})
+	})
 }
 
-func (a *announcer) waitForAttestationVersion(ctx context.Context, needsRegistry bool) error {
-	current := announcedState{attestationVersion: a.log.GetAttestationChanges().Version}
-	if !needsRegistry {
-		return a.waitUntil(ctx, announcedState{}, current)
+// waitForAttestationVersion returns once both witnesses know the current version, or one after which mayHaveChanged is false.
+func (a *announcer) waitForAttestationVersion(ctx context.Context, mayHaveChanged func() bool) error {
+	if !mayHaveChanged() {
+		return nil
 	}
-	return a.waitUntil(ctx, current, current)
+	current := a.log.GetAttestationChanges().Version
+	return a.waitUntil(ctx, &a.proofReadAt, func() (isAnnounced, isCopied bool) {
+		if !mayHaveChanged() {
+			return true, true
+		}
+		return current <= a.announced.attestationVersion, current <= a.copied.attestationVersion
+	})
 }
 
 // ProofSource returns the proofs of 1 to count rounds from first, once the first exists.

@@ -88,9 +88,17 @@ func (b *Barrier) ConfirmReceipts(ctx context.Context, findRounds func() ([]netw
 	})
 }
 
-// WaitClosed returns once round has its final bid set.
+// WaitClosed returns once round has its bid set. That is final, unless IsUnwitnessed reports it afterwards.
 func (b *Barrier) WaitClosed(ctx context.Context, round network.Round) error {
 	return b.announcer.waitClosed(ctx, round)
+}
+
+// IsUnwitnessed reports whether the keypers have failed to confirm the close of round, so that a restore of both groups could change its bids without a mark.
+func (b *Barrier) IsUnwitnessed(round network.Round) bool { return b.announcer.isUnwitnessed(round) }
+
+// WaitWitnessed returns nil once IsUnwitnessed is false, and fails after ReplicationTimeout.
+func (b *Barrier) WaitWitnessed(ctx context.Context, round network.Round) error {
+	return b.announcer.waitWitnessed(ctx, round)
 }
 
 // WaitAttested returns once the attestations that have been read of the rounds through last are final.

@@ -111,6 +111,9 @@ const (
 // KindRegister writes or reads a register at a keyper.
 const KindRegister Kind = 110
 
+// KindRelayPosition asks a registry node to write a gateway's signed record to the keypers.
+const KindRelayPosition Kind = 132
+
 // KindConfirmationNotice tells the other gateways of a market which entry the witnesses have confirmed.
 const KindConfirmationNotice Kind = 130
 
@@ -306,6 +309,7 @@ var kindSpecs = [256]kindSpec{
 	KindGenerationCopy:      {"generation copy", Live, registries, 1 << 20, 4},
 	KindFetchGenerationCopy: {"fetch generation copy", Live, registries, 1 << 20, 4},
 	KindGatewayRecordCopy:   {"gateway record copy", Live, gateways, 4 << 10, 4},
+	KindRelayPosition:       {"relay position", Live, gateways, 16 << 10, 6},
 	KindConfirmationNotice:  {"confirmation notice", Live, gateways, 8 << 10, 5},
 
 	// The groups' founding.

@@ -70,10 +70,16 @@ func selectSyncedFields(r *record) *record {
 	}
 }
 
+// selectPositionFields returns the value for the register of the record.
+func selectPositionFields(r *record) *record {
+	position := proto.CloneOf(r)
+	position.Synced, position.TermStarts, position.KeyperClosedRound = nil, nil, 0
+	return position
+}
+
 // confirmRecord makes one attempt to confirm known, and all term starts that the gateway has applied.
 func (p *keyperPositions) confirmRecord(ctx context.Context, known *record, applied []replication.TermStart) error {
-	position, fields, isLifted := proto.CloneOf(known), selectSyncedFields(known), p.keypers.IsLifted()
-	position.Synced, position.TermStarts = nil, nil
+	position, fields, isLifted := selectPositionFields(known), selectSyncedFields(known), p.keypers.IsLifted()
 	p.mutex.Lock()
 	isSynced := proto.Equal(fields, p.synced) && (isLifted || !p.wasLifted)
 	p.mutex.Unlock()
@@ -100,12 +106,14 @@ func (p *keyperPositions) confirmRecord(ctx context.Context, known *record, appl
 func (c *Client) runKeyperCalls(ctx context.Context) error {
 	return c.keyperPacer.run(ctx, func() (time.Duration, error) {
 		c.keyperCallCount.Inc()
-		err := c.positions.confirmRecord(ctx, c.getRecord(), c.group.ListTermStarts())
-		if err == nil {
-			c.hasKeyperConfirmation.Store(true)
-		}
+		known := c.getRecord()
+		err := c.positions.confirmRecord(ctx, known, c.group.ListTermStarts())
 		// Only the keypers know of a higher generation or fence if the registry is restored and has not read them yet.
 		c.learnRecord(c.positions.record.Get())
+		if err == nil {
+			c.hasKeyperConfirmation.Store(true)
+			_ = c.recordKeyperConfirmation(Position{known}) // Each caller checks its own position.
+		}
 		return c.positions.record.GetSpacing(), err
 	})
 }
@@ -136,10 +144,34 @@ func (c *Client) waitForKeypers(ctx context.Context, call *keyperCall) error {
 	}
 }
 
-// AnnounceToKeypers makes one attempt to confirm position at the keypers.
+// recordKeyperConfirmation fails if the group may have gone on without confirmed, which the keypers hold.
+// The registry keeps its closed round, so that a gateway which starts during an outage of the keypers serves the earlier rounds.
+func (c *Client) recordKeyperConfirmation(confirmed Position) error {
+	err := confirmed.check(c.getRecord())
+	if err == nil {
+		c.learnRecord(&record{KeyperClosedRound: confirmed.record.GetClosedRound()})
+	}
+	return err
+}
+
+// GetKeyperClosedRound returns the last round whose close the keypers are known to have confirmed, or 0.
+func (c *Client) GetKeyperClosedRound() network.Round {
+	return network.Round(c.getRecord().GetKeyperClosedRound())
+}
+
+// HasKeyperNotice reports whether the leader has said that the keypers hold position, and whether it still can.
+func (c *Client) HasKeyperNotice(position Position) (isNoticed, isPossible bool) {
+	entry := getCheckpoint(position.record)
+	return c.notices.coversEntry(entry), isOneTerm(entry, c.group.GetApplied())
+}
+
+// AnnounceToKeypers makes one attempt to confirm position at the keypers. If they fail or are slow, it also tries through the registry.
 func (c *Client) AnnounceToKeypers(ctx context.Context, position Position) error {
 	c.learnRecord(position.record)
-	return c.keyperPacer.requestCall().wait(ctx)
+	if err := c.confirmByAnyRoute(ctx, c.keyperPacer.requestCall()); err != nil {
+		return fmt.Errorf("confirm the bid log's position at the keypers: %w", err)
+	}
+	return c.recordKeyperConfirmation(position)
 }
 
 // AnnounceCloseToKeypers is AnnounceToKeypers for the closed rounds of position alone, which the leader normally confirms.

@@ -84,6 +84,13 @@ func (t *noticeTable) waitClosed(ctx context.Context, entry replication.Checkpoi
 	})
 }
 
+// coversEntry reports whether the keypers have confirmed entry.
+func (t *noticeTable) coversEntry(entry replication.Checkpoint) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return isOneTerm(t.copied, entry) && t.copied.Committed.Index >= entry.Committed.Index
+}
+
 // waitCovered calls compare with the mutex, which also guards isStalled.
 func (t *noticeTable) waitCovered(ctx context.Context, changes *wakeup.Broadcast, isStalled *bool, compare func() (isApplicable, isReached bool)) bool {
 	for hasTimedOut := false; ; {

@@ -109,6 +109,7 @@ func mergeRecords(own, other *record) *record {
 	merged.RevocationRevision = max(own.GetRevocationRevision(), other.GetRevocationRevision())
 	merged.Format, merged.MaxFormat = max(own.GetFormat(), other.GetFormat()), 0
 	merged.UnwitnessedRound = max(own.GetUnwitnessedRound(), other.GetUnwitnessedRound())
+	merged.KeyperClosedRound = max(own.GetKeyperClosedRound(), other.GetKeyperClosedRound())
 	merged.HasConsumers = own.GetHasConsumers() || other.GetHasConsumers()
 	merged.FullRounds = mergeFullRounds(merged.GetClosedRound(), own.GetFullRounds(), other.GetFullRounds())
 	if getGeneration(older) == getGeneration(newer) {

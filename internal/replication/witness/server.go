@@ -84,6 +84,7 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	handleCall(s, transport.KindGeneration, s.serveReport)
 	handleCall(s, transport.KindGenerationClaim, s.serveClaim)
 	handleCall(s, transport.KindRevocations, s.serveRevocations)
+	handleCall(s, transport.KindRelayPosition, s.serveRelay)
 	mesh.HandleCall(transport.KindPullGenerations, s.servePull)
 	connections := make(chan struct{}, 1)
 	mesh.HandleConnect(func(peer network.Identity) {

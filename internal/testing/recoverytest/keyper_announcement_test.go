@@ -39,7 +39,7 @@ func TestRestoreOfBothGroupsFromJustBeforeAServedRoundIsDetected(t *testing.T) {
 	}
 }
 
-func TestBidRootsDoNotWaitForKeypersThatAreDown(t *testing.T) {
+func TestUnwitnessedBidRootsDoNotWaitForKeypersThatAreDown(t *testing.T) {
 	t.Parallel()
 	for name, stop := range map[string]func(*devnet.Node) error{
 		"killed": func(keyper *devnet.Node) error { keyper.Kill(); return nil }, "paused": (*devnet.Node).Pause,
@@ -52,7 +52,11 @@ func TestBidRootsDoNotWaitForKeypersThatAreDown(t *testing.T) {
 			require.NoError(t, stop(r.GetNodes(network.RoleKeyper)[0]))
 			wait.Until(t, wait.NewCheck("a root that did not wait for the keyper", func() bool {
 				round := max(r.Genesis.GetDueRound(time.Now())+3, receipt.Round)
-				r.fetchRoot(round)
+				request := connect.NewRequest(&tuvalov1.GetBidRootRequest{Round: uint64(round)})
+				request.Header().Set(tuvalov1.AcceptUnwitnessedHeader, "true")
+				response, err := tuvalov1connect.NewBidServiceClient(http.DefaultClient, r.gateways[0].URL).GetBidRoot(r.ctx, request)
+				require.NoError(t, err)
+				require.True(t, response.Msg.GetRoot().GetIsUnwitnessed())
 				return time.Since(r.Genesis.GetTriggerTime(round)) < time.Second
 			}))
 		})

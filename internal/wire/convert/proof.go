@@ -107,7 +107,7 @@ func (r *Reader) ReadSignedTimes(message *tuvalov1.ReceiptTimes) proof.SignedTim
 // EncodeBidRoot converts a bid root.
 func EncodeBidRoot(root proof.BidRoot) *tuvalov1.BidRoot {
 	return &tuvalov1.BidRoot{
-		Round: uint64(root.Round), BidCount: root.BidCount, Root: root.Root[:], MayBeIncomplete: root.MayBeIncomplete,
+		Round: uint64(root.Round), BidCount: root.BidCount, Root: root.Root[:], MayBeIncomplete: root.MayBeIncomplete, IsUnwitnessed: root.IsUnwitnessed,
 		Gateway: root.Gateway[:], RosterVersion: root.RosterVersion, Signature: root.Signature[:],
 	}
 }
@@ -119,6 +119,7 @@ func (r *Reader) ReadBidRoot(message *tuvalov1.BidRoot) proof.BidRoot {
 		BidCount:         message.GetBidCount(),
 		Root:             ReadFixed[network.Hash](r, "bid root", message.GetRoot()),
 		MayBeIncomplete:  message.GetMayBeIncomplete(),
+		IsUnwitnessed:    message.GetIsUnwitnessed(),
 		GatewaySignature: r.readGatewaySignature(message),
 	}
 }

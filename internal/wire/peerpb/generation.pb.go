@@ -57,9 +57,11 @@ type GenerationRecord struct {
 	// The highest `version` of a ReplicationMembership that this generation has reported. It has at most one later one.
 	MembershipVersion uint64 `protobuf:"varint,19,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// Set for good before any generation adds a consumer.
-	HasConsumers  bool `protobuf:"varint,20,opt,name=has_consumers,json=hasConsumers,proto3" json:"has_consumers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasConsumers bool `protobuf:"varint,20,opt,name=has_consumers,json=hasConsumers,proto3" json:"has_consumers,omitempty"`
+	// The highest `closed_round` that the keypers have confirmed to any gateway.
+	KeyperClosedRound uint64 `protobuf:"varint,21,opt,name=keyper_closed_round,json=keyperClosedRound,proto3" json:"keyper_closed_round,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -216,6 +218,13 @@ func (x *GenerationRecord) GetHasConsumers() bool {
 		return x.HasConsumers
 	}
 	return false
+}
+
+func (x *GenerationRecord) GetKeyperClosedRound() uint64 {
+	if x != nil {
+		return x.KeyperClosedRound
+	}
+	return 0
 }
 
 // The first entry of a term that the generation with `number` and `group_id` has committed.
@@ -953,7 +962,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xb0\x06\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xe0\x06\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -977,7 +986,8 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"max_format\x18\x11 \x01(\rR\tmaxFormat\x12+\n" +
 	"\x11unwitnessed_round\x18\x12 \x01(\x04R\x10unwitnessedRound\x12-\n" +
 	"\x12membership_version\x18\x13 \x01(\x04R\x11membershipVersion\x12#\n" +
-	"\rhas_consumers\x18\x14 \x01(\bR\fhasConsumers\x1aV\n" +
+	"\rhas_consumers\x18\x14 \x01(\bR\fhasConsumers\x12.\n" +
+	"\x13keyper_closed_round\x18\x15 \x01(\x04R\x11keyperClosedRound\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"h\n" +

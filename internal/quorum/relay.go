@@ -1,0 +1,39 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A member that reaches too few keypers can have a registry node send its signed entry. Such a write omits the register's dependencies.
+
+// SignEntry merges value into the register, and returns the argument for another node's RelayEntry.
+func (r *Register[T]) SignEntry(value T) (*peerpb.QuorumEntry, error) { return r.signValue(value) }
+
+// RelayEntry is WriteBlind for an entry that another node has signed. It needs the minimum of holders, also while that is lifted.
+func (r *Register[T]) RelayEntry(ctx context.Context, signed *peerpb.QuorumEntry) error {
+	if err := r.client.verifyEntry(signed); err != nil {
+		return err
+	}
+	if Group(signed.GetGroup()) != r.config.Group || signed.GetName() != r.config.Name {
+		return fmt.Errorf("entry is for register %q of group %x, expected %q of %x", signed.GetName(), signed.GetGroup(), r.config.Name, r.config.Group)
+	}
+	committee, err := r.client.GetServingCommittee()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoQuorum, err)
+	}
+	return r.sendWrite(ctx, committee, &peerpb.QuorumRequest{Entry: signed}, nil, r.client.ConfirmWithMinimum)
+}
+
+func (c *Client) verifyEntry(e *entry) error {
+	if err := checkEntry(e); err != nil {
+		return err
+	}
+	if signer := network.Identity(e.GetSigner()); !signer.Verify(computeDigest(c.networkID, e), network.Signature(e.GetSignature())) {
+		return fmt.Errorf("entry of register %q lacks the signature of %s", e.GetName(), signer)
+	}
+	return nil
+}
