@@ -15,8 +15,19 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// relayAfter is how late a tick may be before the node asks its peers for a relay.
-const relayAfter = 250 * time.Millisecond
+const (
+	// relayAfter is how late a tick may be before the node asks its peers for a relay.
+	relayAfter = 250 * time.Millisecond
+	// negligibleDelay is below the 200 ms by which the SDKs let a node understate the time before they take their own clocks for fast.
+	negligibleDelay = 150 * time.Millisecond
+	// timeBoundInterval separates the queries of the registry's clocks while the wall clock shows late triggers.
+	timeBoundInterval = 5 * time.Second
+)
+
+// timeBound states that the true time was not after bound at instant, a reading of the monotonic clock.
+type timeBound struct{ bound, instant time.Time }
+
+func (b *timeBound) isRecent() bool { return b != nil && time.Since(b.instant) < timeBoundInterval }
 
 type receivedTrigger struct {
 	trigger    trigger.Trigger
@@ -27,18 +38,28 @@ type receivedTrigger struct {
 
 func (r *receivedTrigger) getAge() time.Duration { return r.delay + time.Since(r.receivedAt) }
 
-// estimateDelay returns how late the trigger of round is, which arrives now. After a start or a partition only
-// the wall clock can tell. A trigger that follows its predecessor in time does not depend on that clock.
-func (t *triggers) estimateDelay(round network.Round) time.Duration {
-	config, previous := &t.follower.config, t.latest.Load()
-	period := config.Chain.Genesis.GetPeriod()
-	// After a pause, the queued triggers arrive together, so a short interval says nothing.
-	if interval := time.Since(previous.receivedAt); round == previous.trigger.GetRound()+1 && interval >= period/2 && interval < period+relayAfter {
-		return 0
-	}
+// estimateDelay returns how late the trigger of round is, which arrives now. isReportable is false if that may be an error of the wall clock.
+func (t *triggers) estimateDelay(round network.Round) (delay time.Duration, isReportable bool) {
+	config, previous, measured := &t.follower.config, t.latest.Load(), t.timeBound.Load()
+	period, triggerTime := config.Chain.Genesis.GetPeriod(), config.Chain.Genesis.GetTriggerTime(round)
 	// A longer delay comes from a stopped registry or from a fast wall clock. The limit bounds the error of that clock.
 	// It exceeds the SDKs' tolerance, so they take the trigger for stale, and do not set their own clocks back to it.
-	return min(max(config.Now().Sub(config.Chain.Genesis.GetTriggerTime(round)), 0), period+relayAfter)
+	delay = min(max(config.Now().Sub(triggerTime), 0), period+relayAfter)
+	if delay > negligibleDelay && !measured.isRecent() {
+		wakeup.Signal(t.delayed)
+	}
+	// After a pause, the queued triggers arrive together, so a short interval says nothing.
+	if interval := time.Since(previous.receivedAt); round != previous.trigger.GetRound()+1 || interval < period/2 || interval >= period+relayAfter {
+		return delay, delay <= relayAfter
+	}
+	// Triggers that are all equally late also follow each other in time. Only the registry's clocks tell them from a fast wall clock.
+	if measured != nil {
+		delay = min(delay, measured.bound.Add(time.Since(measured.instant)).Sub(triggerTime))
+	}
+	if delay <= negligibleDelay {
+		return 0, true
+	}
+	return delay, measured != nil
 }
 
 // runDelayCorrection reports a late trigger once its estimate, which may come from a fast wall clock, is lowered to what
@@ -59,10 +80,15 @@ func (t *triggers) runDelayCorrection(ctx context.Context) error {
 func (t *triggers) correctDelay(ctx context.Context) bool {
 	corrected := *t.latest.Load()
 	round := corrected.trigger.GetRound()
-	if t.reported.Load().trigger.GetRound() >= round {
+	if t.reported.Load().trigger.GetRound() >= round && t.timeBound.Load().isRecent() {
 		return true
 	}
-	bound, ok := t.boundTrueTime(ctx, corrected.receivedAt)
+	now := time.Now()
+	bound, ok := t.boundTrueTime(ctx, now)
+	if ok {
+		t.timeBound.Store(&timeBound{bound, now})
+	}
+	bound = bound.Add(corrected.receivedAt.Sub(now))
 	corrected.delay = min(corrected.delay, max(bound.Sub(t.follower.config.Chain.Genesis.GetTriggerTime(round)), 0))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -92,8 +118,10 @@ type triggers struct {
 	// reported is the highest trigger whose age does not rest on this node's wall clock. The status has only that one,
 	// so it is that of a node whose later triggers are still in transit. Writers hold the mutex.
 	reported atomic.Pointer[receivedTrigger]
-	lateness prometheus.Histogram
-	// delayed is signalled after a trigger whose estimated delay exceeds relayAfter.
+	// timeBound is the result of the last successful query of the registry's clocks, or nil.
+	timeBound atomic.Pointer[timeBound]
+	lateness  prometheus.Histogram
+	// delayed is signalled after a trigger whose estimated delay needs such a query.
 	delayed chan struct{}
 
 	mutex   sync.Mutex
@@ -172,8 +200,9 @@ func (t *triggers) update(change func() (advanced bool)) {
 	advanced := change()
 	latest := t.tracker.GetTrigger()
 	if advanced {
-		received := &receivedTrigger{latest, time.Now(), t.estimateDelay(latest.GetRound())}
-		if t.latest.Store(received); received.delay > relayAfter {
+		delay, isReportable := t.estimateDelay(latest.GetRound())
+		received := &receivedTrigger{latest, time.Now(), delay}
+		if t.latest.Store(received); !isReportable {
 			wakeup.Signal(t.delayed)
 		} else {
 			t.reported.Store(received)

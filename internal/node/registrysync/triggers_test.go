@@ -38,8 +38,14 @@ func TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger(t *testing.T) {
 			{"the last before an outage of the registry", 25, time.Second, 13 * period, period + relayAfter},
 			{"skipped rounds, with a fast wall clock", 30, time.Second, time.Hour, period + relayAfter},
 			{"the next, with that clock", 31, period, time.Hour, 0},
+			{"the first of equally late ones", 40, period, 2 * time.Second, 2 * time.Second},
+			{"the second of equally late ones", 41, period, 2 * time.Second, 2 * time.Second},
+			{"less late than its predecessor", 42, period - time.Second, time.Second, time.Second},
+			{"just beyond the SDKs' tolerance", 43, period, 230 * time.Millisecond, 230 * time.Millisecond},
 		} {
 			time.Sleep(step.gap) // In virtual time.
+			// This stands for a query of the registry's clocks, which show the true delay.
+			follower.triggers.timeBound.Store(&timeBound{fixture.Genesis.GetTriggerTime(step.round).Add(step.expectedAge), time.Now()})
 			follower.config.Now = func() time.Time { return fixture.Genesis.GetTriggerTime(step.round).Add(step.clockDelay) }
 			for _, registry := range fixture.Registries {
 				tick := trigger.SignTick(registry.Key, fixture.Chain.ID, step.round)
