@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -20,11 +21,13 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -358,4 +361,38 @@ func TestHaltedAuctionRefusesBidsAfterItsLock(t *testing.T) {
 	wait.Until(t, wait.NewCheck("the lock", func() bool { return n.fetchAuction(n.gateways[1], halted.Name).GetLockNumber() > 0 }))
 	require.Equal(t, tuvalov1.RefusalReason_REFUSAL_REASON_AUCTION_HALTED, n.submitBid(n.gateways[1], halted, n.sealBid(halted, "price")))
 	require.True(t, n.fetchAuction(n.gateways[1], halted.Name).GetHalted())
+}
+
+func TestAuctionIsShownOnlyAsFarAsTheRegistryVouchesForIt(t *testing.T) {
+	t.Parallel()
+	n := startAuctionNetwork(t, time.Hour)
+	answerWith := func(kind transport.Kind, answer proto.Message) {
+		n.GetNodes(network.RoleRegistry)[0].Server.Runtime.Mesh.HandleCall(kind, func(context.Context, network.Identity, []byte) ([]byte, error) {
+			return proto.Marshal(answer)
+		})
+	}
+	closingRound, reader := n.getRoundAfter(time.Hour), newAuctionClient(n.gateways[1])
+	create := n.newCreate("tender", closingRound, closingRound)
+	answerWith(transport.KindAuctionReadIndex, &peerpb.AuctionReadIndex{Index: 1})
+	n.submitCommand(create)
+	wait.Until(t, wait.NewCheck("the gateway's copy", func() bool {
+		return devnettest.RequireRuntimeMetric(t, n.gateways[1].Server.Runtime, "tuvalo_auction_log_index") == 2
+	}))
+	request := &tuvalov1.GetAuctionRequest{Name: "tender"}
+	getContext, cancelGet := context.WithTimeout(n.ctx, 500*time.Millisecond)
+	defer cancelGet()
+	_, err := reader.GetAuction(getContext, connect.NewRequest(request))
+	require.Error(t, err, "no registry majority has the creation")
+	listContext, cancelList := context.WithTimeout(n.ctx, 500*time.Millisecond)
+	defer cancelList()
+	_, err = reader.ListAuctions(listContext, connect.NewRequest(&tuvalov1.ListAuctionsRequest{}))
+	require.Error(t, err)
+
+	answerWith(transport.KindAuctionReadIndex, &peerpb.AuctionReadIndex{Index: 2})
+	isUndecided := func() bool {
+		return requireValue(callUntilAvailable(n.fixture, reader.GetAuction, request))(t).GetUndecided()
+	}
+	wait.Until(t, wait.NewCheck("a decided auction", func() bool { return !isUndecided() }))
+	answerWith(transport.KindAuctionUnfinished, &peerpb.AuctionUnfinished{HeadIndex: 2})
+	require.True(t, isUndecided())
 }

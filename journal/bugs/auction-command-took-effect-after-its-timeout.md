@@ -22,4 +22,6 @@ The cost is one more round trip to the keypers for a record with commands, and o
 It adds one kind of message. A restarted registry node does not remember its probes, so until the next record only the leader can answer. A gateway that reaches no leader with a ballot
 then reports every pending auction as undecided, and an unknown name as unavailable. While a registry node is not upgraded, nothing is reported.
 
-Tests: `sequencer.TestCommandIsNotProposedWithoutAThresholdOfKeypers`, `TestProposedCommandIsUndecidedUntilItIsFinal`, `client.TestRepeatedHaltIsNotAcknowledgedWhileALaterCommandIsUndecided`.
+With real processes, two of four keypers were paused at random moments of three postponements. Each postponement that took effect after its last round had been reported as undecided, and an idle auction never was.
+
+Tests: `gateway.TestAuctionIsShownOnlyAsFarAsTheRegistryVouchesForIt`, `sequencer.TestCommandIsNotProposedWithoutAThresholdOfKeypers`, `TestProposedCommandIsUndecidedUntilItIsFinal`, `client.TestRepeatedHaltIsNotAcknowledgedWhileALaterCommandIsUndecided`.

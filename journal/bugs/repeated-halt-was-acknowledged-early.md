@@ -7,4 +7,4 @@ The SDK acknowledges a repetition if `GetAuction` shows it as the last change. A
 `GetAuction`, `ListAuctions` and a command's answer now show a record only once a registry majority has it. The gateway usually knows that from the answers to its own read,
 and otherwise asks again. That makes all reads monotonic. Submitting the repetition again would have fixed only this path, and would need a leader.
 
-Tests: `auctionlog.TestRecordIsHeldOnlyOnceARegistryMajorityHasIt` covers the wait. The tester's script covers the gateway's use of it.
+Tests: `gateway.TestAuctionIsShownOnlyAsFarAsTheRegistryVouchesForIt`, `auctionlog.TestRecordIsHeldOnlyOnceARegistryMajorityHasIt`.
