@@ -86,10 +86,14 @@ type encodedFile struct {
 	data, firstLine []byte
 }
 
-// encodeFile ends the use of b, unless it fails to read the earlier summaries from a.
-func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, recipients []age.Recipient, signer client.Credential) (*encodedFile, error) {
+// encodeFile ends the use of b, unless ctx ends while it reads the earlier summaries from a.
+func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, options WriterOptions, signer client.Credential) (*encodedFile, error) {
 	stated := &b.manifest
-	summaries, err := computeSummaries(ctx, a, stated.Sequence, b.blocks)
+	summaries, err := computeSummaries(ctx, a, stated.Sequence, b.blocks, func(err error) {
+		if options.OnUnreadable != nil {
+			options.OnUnreadable(err)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +104,7 @@ func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, recipients []a
 		stated.Summaries = append(stated.Summaries, writeTable(summaryWriter, level))
 	}
 	stated.AuctionCursor = summaryWriter.writeJSON(b.cursor)
-	if err := b.writeBody(buffer, recipients); err != nil {
+	if err := b.writeBody(buffer, options.Recipients); err != nil {
 		return nil, err
 	}
 	content := buffer.Bytes()[maxManifestSize:]

@@ -34,7 +34,7 @@ func (w *Writer) Flush(ctx context.Context) (err error) {
 			return errors.Join(err, w.checkLastFile(ctx))
 		})
 		if err == nil {
-			w.encoded, err = w.builder.encodeFile(ctx, a, w.options.Recipients, signer)
+			w.encoded, err = w.builder.encodeFile(ctx, a, w.options, signer)
 		}
 		if err != nil {
 			return err

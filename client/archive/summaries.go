@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 
@@ -13,6 +14,9 @@ import (
 //
 // A summary is computed from stored ones, which are not encrypted. So a writer needs neither an identity nor any local state.
 type summary = map[traderTag]uint64
+
+// unknownTag has the bits of the parts whose summaries the writer could not read. They may have any trader.
+var unknownTag traderTag
 
 // readConcurrency hides the round trips to a bucket.
 const readConcurrency = 32
@@ -27,7 +31,8 @@ func countSummaryLevels(sequence, fanOut uint64) (count int) {
 }
 
 // computeSummaries returns, by level, those of the file sequence. tags is the index of that file.
-func computeSummaries[T any](ctx context.Context, a *Archive, sequence uint64, tags map[traderTag]T) ([]summary, error) {
+// An earlier file that is missing or damaged fails the call, unless onUnreadable is set.
+func computeSummaries[T any](ctx context.Context, a *Archive, sequence uint64, tags map[traderTag]T, onUnreadable func(error)) ([]summary, error) {
 	summaries, fanOut := []summary{{}}, a.origin.FanOut
 	for tag := range tags {
 		summaries[0][tag] = 1
@@ -44,6 +49,10 @@ func computeSummaries[T any](ctx context.Context, a *Archive, sequence uint64, t
 					children[position], err = readTable[uint64](file.getSummaries(), file.Summaries[level-1])
 					annotateError(&err, file.Sequence)
 				}
+				if err != nil && onUnreadable != nil && ctx.Err() == nil {
+					onUnreadable(err)
+					children[position], err = summary{unknownTag: 1}, nil
+				}
 				return err
 			})
 		}
@@ -59,6 +68,18 @@ func computeSummaries[T any](ctx context.Context, a *Archive, sequence uint64, t
 		summaries = append(summaries, merged)
 	}
 	return summaries, nil
+}
+
+// matchSummaries compares all parts but those that stored leaves unknown.
+func matchSummaries(stored, expected summary) bool {
+	for _, table := range []summary{stored, expected} {
+		for tag := range table {
+			if (stored[tag]^expected[tag])&^stored[unknownTag] != 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // fileSearch finds the files from first to before end that may have bids of one trader.
@@ -95,6 +116,8 @@ func (s fileSearch) visitBranch(ctx context.Context, level int, start, span uint
 		return err
 	}
 	children, err := findValue[uint64](file.getSummaries(), file.Summaries[level], s.tag)
+	unknown, unknownErr := findValue[uint64](file.getSummaries(), file.Summaries[level], unknownTag)
+	children, err = children|unknown, cmp.Or(err, unknownErr)
 	annotateError(&err, file.Sequence)
 	for span /= s.origin.FanOut; children != 0 && err == nil; children &= children - 1 {
 		err = s.visitBranch(ctx, level-1, start+uint64(bits.TrailingZeros64(children))*span, span)

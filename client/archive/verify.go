@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -212,10 +211,10 @@ func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids boo
 }
 
 func (a *Archive) checkSummaries(ctx context.Context, file *storedFile, index map[traderTag]blockRef) error {
-	expected, err := computeSummaries(ctx, a, file.Sequence, index)
+	expected, err := computeSummaries(ctx, a, file.Sequence, index, nil)
 	for level := 0; level < len(expected) && err == nil; level++ {
 		var stored summary
-		if stored, err = readTable[uint64](file.getSummaries(), file.Summaries[level]); err == nil && !maps.Equal(stored, expected[level]) {
+		if stored, err = readTable[uint64](file.getSummaries(), file.Summaries[level]); err == nil && !matchSummaries(stored, expected[level]) {
 			err = fmt.Errorf("its summary of level %d does not list the traders that have bids", level)
 		}
 	}

@@ -54,6 +54,8 @@ type WriterOptions struct {
 	// OnRetry is called, maybe concurrently, when the store has failed.
 	OnStored func(File)
 	OnRetry  func(error)
+	// OnUnreadable is called, maybe concurrently, for an earlier file that is missing or damaged. The writer continues.
+	OnUnreadable func(error)
 
 	fanOut uint64
 }

@@ -142,3 +142,22 @@ func TestWriterRemovesItsFileFromAStoreThatWasSetBackDuringTheWrite(t *testing.T
 	require.ErrorIs(t, writer.Flush(t.Context()), ErrSetBack)
 	require.ElementsMatch(t, []string{headName}, slices.Collect(maps.Keys(f.store.objects)))
 }
+
+func TestWriterContinuesPastAnUnreadableFileAndQueriesStillVisitIt(t *testing.T) {
+	f := newFixture(t, false)
+	f.options.FileDuration, f.options.fanOut = time.Nanosecond, 4
+	writer := requireValue(Create(t.Context(), f.store, startRound, f.options))
+	require.NoError(t, writer.addRound(t.Context(), roundEntries{round: f.exportEntry(startRound, 0)}))
+	name := formatFileName(0)
+	removed := f.store.objects[name]
+	for round := startRound + 1; round < startRound+16; round++ {
+		require.NoError(t, writer.addRound(t.Context(), roundEntries{round: f.exportEntry(round)}))
+		delete(f.store.objects, name)
+	}
+	_, err := f.queryStore(f.store, 0, Range{})
+	require.ErrorIs(t, err, fs.ErrNotExist)
+
+	f.store.objects[name] = removed
+	require.Len(t, requireValue(f.queryStore(f.store, 0, Range{})), 1)
+	require.EqualValues(t, 16, requireValue(f.verifyStore(f.store, VerifyOptions{})).FileCount)
+}

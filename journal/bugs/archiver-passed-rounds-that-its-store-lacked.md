@@ -21,6 +21,9 @@ The first version still left a gap if the store was replaced between the check a
 **A file that is missing between others** is not written again. Its successor has its hash, and encryption is randomized, so no second file matches. A manifest could have named the hash that it stands in for,
 but then the last file's hash would no longer cover all files, and a regulator relies on that. Instead the archiver names such a gap when it starts, and holds its rounds until the operator restores the files or has all later ones written again.
 
+A missing or damaged file also stopped the archiver for good at the next 64th, whose summary needs it. The summary now marks that part as unknown, and every query visits it.
+Readers of earlier versions skip such a part. `archive.TestWriterContinuesPastAnUnreadableFileAndQueriesStillVisitIt` failed before.
+
 Cost: four reads of 32 KiB for each file. A last file that cannot be read back stops the archiver until it can.
 
 Tests, which failed before: `archive.TestWriterStoresNoFileBehindAGap`, `archive.TestWriterRepeatsAWriteThatTheStoreHasOnlyAcknowledged`, `archive.TestDirectoryStoreCreatesItsRootOnlyForANewArchive`,
