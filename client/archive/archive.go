@@ -70,6 +70,13 @@ type Archive struct {
 func Open(ctx context.Context, store Store, chain *network.Chain, options Options) (*Archive, error) {
 	a := &Archive{store: store, chain: chain, identities: options.Identities, through: options.Through, pinnedSigners: options.Signers}
 	data, _, err := store.ReadRange(ctx, headName, 0, maxHeadSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		// A proxy denies every object while its backend is down. Only the server itself can answer a listing.
+		if _, err = a.listFiles(ctx); err != nil {
+			return nil, err
+		}
+		data, _, err = store.ReadRange(ctx, headName, 0, maxHeadSize)
+	}
 	switch {
 	case options.IgnoresHead || errors.Is(err, fs.ErrNotExist):
 		hasHead := err == nil

@@ -20,7 +20,7 @@ import (
 var ErrSetBack = errors.New("the store was set back")
 
 // Flush stores the rounds that are only in memory, if there are any. It waits for the store until ctx ends, and fails if
-// another writer has stored that file, or with ErrSetBack. It can be repeated after any error.
+// another writer has stored that file, or with ErrSetBack or ErrUnauthorizedSigner. It can be repeated after any error.
 func (w *Writer) Flush(ctx context.Context) (err error) {
 	if w.builder == nil && w.encoded == nil {
 		return nil
@@ -61,7 +61,7 @@ var errOtherWriter = fmt.Errorf("another process writes to this store: %w", fs.E
 func (w *Writer) repeatAttempt(ctx context.Context, attempt func() error) (finalErr error) {
 	err := w.store.retryCall(ctx, nil, func() error {
 		err := attempt()
-		if errors.Is(err, ErrSetBack) || errors.Is(err, errOtherWriter) {
+		if errors.Is(err, ErrSetBack) || errors.Is(err, errOtherWriter) || errors.Is(err, ErrUnauthorizedSigner) {
 			finalErr, err = err, nil
 		}
 		return err

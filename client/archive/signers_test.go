@@ -60,3 +60,13 @@ func TestSignerNeedsItsScopeAndRoundsBeforeItsExpiry(t *testing.T) {
 	require.ErrorContains(t, openSignedBy(expired, "archiver"), "had expired")
 	require.NoError(t, openSignedBy(expired, requireValue(expired.ReadGrant()).ID.String()))
 }
+
+func TestWriterFailsOnceItsRenewedCredentialLacksTheScope(t *testing.T) {
+	f := newFixture(t, false)
+	signer := f.options.GetCredential()
+	f.options.GetCredential, f.options.OnRetry = func() client.Credential { return signer }, func(err error) { t.Fatal("retrying: ", err) }
+	writer := requireValue(Create(t.Context(), f.store, startRound, f.options))
+	require.NoError(t, writer.addRound(t.Context(), roundEntries{round: f.exportEntry(startRound)}))
+	signer = f.editGrant("archiver", func(jwt.MapClaims) {})
+	require.ErrorIs(t, writer.Flush(t.Context()), ErrUnauthorizedSigner)
+}

@@ -88,7 +88,7 @@ func TestArchiverKeepsTheRoundsOfAMissingFileUntilTheyAreArchivedAgain(t *testin
 func TestArchiveStaysEncryptedAfterACrashBeforeItsFirstFile(t *testing.T) {
 	t.Parallel()
 	c, directory := startServiceCluster(t, 0), t.TempDir()
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
 	run := "archive run --key service.key --store file://" + directory
 	first := c.startProcess(run + " --recipient " + identity.Recipient().String())

@@ -24,6 +24,9 @@ but then the last file's hash would no longer cover all files, and a regulator r
 A missing or damaged file also stopped the archiver for good at the next 64th, whose summary needs it. The summary now marks that part as unknown, and every query visits it.
 Readers of earlier versions skip such a part. `archive.TestWriterContinuesPastAnUnreadableFileAndQueriesStillVisitIt` failed before.
 
+Behind a proxy, a chunked response read as an altered file, and a 404 for a backend that was down read as a missing head. The body is now read to its end, and the head counts as missing only after a listing.
+`archive.TestBucketStoreBehindAProxy` and `archive.TestHeadIsMissingOnlyIfTheStoreDeniesItAfterAListing` failed before.
+
 Cost: four reads of 32 KiB for each file. A last file that cannot be read back stops the archiver until it can.
 
 Tests, which failed before: `archive.TestWriterStoresNoFileBehindAGap`, `archive.TestWriterRepeatsAWriteThatTheStoreHasOnlyAcknowledged`, `archive.TestDirectoryStoreCreatesItsRootOnlyForANewArchive`,
