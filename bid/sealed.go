@@ -256,3 +256,8 @@ func ComputeLookupDigest(marketID network.Hash, trader network.Identity, id ID) 
 func ComputeListDigest(marketID network.Hash, trader network.Identity, firstRound network.Round, firstIndex uint64) network.Hash {
 	return digest.New("tuvalo/bid-list/v1").AddFixed(marketID[:]).AddFixed(trader[:]).AddUint64(uint64(firstRound)).AddUint64(firstIndex).Sum()
 }
+
+// ComputeSessionDigest returns what a trader signs to look up the last stored number of its session.
+func ComputeSessionDigest(marketID network.Hash, trader network.Identity, sessionID uint64) network.Hash {
+	return digest.New("tuvalo/session-lookup/v1").AddFixed(marketID[:]).AddFixed(trader[:]).AddUint64(sessionID).Sum()
+}

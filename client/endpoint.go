@@ -39,6 +39,7 @@ type endpoint struct {
 	schedule      tuvalov1connect.ScheduleServiceClient
 	rounds        tuvalov1connect.RoundServiceClient
 	bids          tuvalov1connect.BidServiceClient
+	sessions      tuvalov1connect.SessionServiceClient
 	proofs        tuvalov1connect.ProofServiceClient
 	exchange      tuvalov1connect.ExchangeServiceClient
 	opening       tuvalov1connect.OpeningServiceClient
@@ -124,6 +125,7 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 		rounds:      tuvalov1connect.NewRoundServiceClient(p.httpClient, member.URL, options),
 		bids:        tuvalov1connect.NewBidServiceClient(p.httpClient, member.URL, options),
 		proofs:      tuvalov1connect.NewProofServiceClient(p.httpClient, member.URL, options),
+		sessions:    tuvalov1connect.NewSessionServiceClient(p.httpClient, member.URL, options),
 		consumers:   tuvalov1connect.NewConsumerServiceClient(p.httpClient, member.URL, options),
 		exchange:    tuvalov1connect.NewExchangeServiceClient(p.httpClient, member.URL, options),
 		opening:     tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options),

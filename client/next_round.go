@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// cutoffLifetime is how long FindNextRound goes on without a query, and so how late it notices a new cutoff margin.
+	// cutoffLifetime is how long FindNextRound goes on without a query, unless a bid is too late.
 	cutoffLifetime = 5 * time.Second
 	// nextRoundSlack covers sealing with a round's first pairing, the spacing of batches and short pauses.
 	nextRoundSlack = 25 * time.Millisecond
@@ -37,6 +37,14 @@ type cutoffObservation struct {
 func (o *cutoffObservation) isCurrent() bool {
 	// The wall clock also counts the time of a suspension.
 	return o != nil && max(time.Since(o.receivedAt), time.Since(o.receivedAt.Round(0))) < cutoffLifetime
+}
+
+// dropObservation follows a bid that was sent at sentAt and came too late, perhaps because of a new cutoff margin.
+// A later observation stays, so that a burst of refusals makes one query.
+func (t *cutoffTracker) dropObservation(sentAt time.Time) {
+	if o := t.latest.Load(); o != nil && o.receivedAt.Before(sentAt) {
+		t.latest.CompareAndSwap(o, nil)
+	}
 }
 
 // FindNextRound returns the first round that a bid can still reach if it is sealed and submitted within delay, which is

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,16 +33,16 @@ func (c *Client) FindRoundOpenedAfter(ctx context.Context, localTime time.Time) 
 		return 0, err
 	}
 	request := &tuvalov1.GetFirstUnopenedRoundRequest{Time: timestamppb.New(networkTime)}
-	unopened, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (network.Round, error) {
+	plan := callPlan{listNodes: c.nodes.listGateways, refusalCount: math.MaxInt}
+	unopened, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (network.Round, error) {
 		response, err := gateway.bids.GetFirstUnopenedRound(ctx, connect.NewRequest(request))
-		if err != nil {
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return 0, connect.NewWireError(connect.CodeUnimplemented, errors.New("it needs an upgrade for this call; until then, start at a round number"))
+		} else if err != nil {
 			return 0, err
 		}
 		return network.Round(response.Msg.GetRound()), nil
 	})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		err = fmt.Errorf("the gateways need an upgrade for this call; until then, start at a round number: %w", err)
-	}
 	if err != nil {
 		return 0, fmt.Errorf("get the market's first unopened round: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -132,6 +133,7 @@ func (c bidScope) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed, p
 		unansweredCount int
 	)
 	for {
+		sentAt := time.Now()
 		outcome := c.sendInBatch(ctx, sealed, position)
 		if outcome.isExposed {
 			refusal := newExposureError(sealed)
@@ -157,6 +159,9 @@ func (c bidScope) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed, p
 				return nil, &UnknownOutcomeError{Bid: sealed, Cause: fmt.Errorf("%w: %s", ErrExpired, message.GetMessage())}
 			}
 			refusal := newRefusalError(message)
+			if errors.Is(refusal, ErrTooLate) {
+				c.cutoffs.dropObservation(sentAt)
+			}
 			if unansweredCount == 0 || refusal.isFinal() {
 				return nil, refusal
 			}

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
+
+	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -28,6 +32,37 @@ type Sequence struct {
 // NewSequence starts or continues the session with sessionID, which should be random.
 func (c *Client) NewSequence(sessionID uint64) *Sequence {
 	return &Sequence{client: c, sessionID: sessionID, rounds: map[network.Round]*list.List{}}
+}
+
+// SequenceProgress is what the gateways have stored of a Sequence, in the rounds that have not expired.
+type SequenceProgress struct {
+	// LastNumber is the highest number of a stored bid, or 0.
+	LastNumber uint64
+	// HasRelatedSession is set if another session of the trader, whose ID has the same high 32 bits, has stored a bid.
+	HasRelatedSession bool
+}
+
+// FetchProgress returns the zero value for a session ID below 2^48, and until all gateways of the market have data format 6.
+func (s *Sequence) FetchProgress(ctx context.Context, trader ed25519.PrivateKey) (SequenceProgress, error) {
+	if err := checkKey(trader); err != nil {
+		return SequenceProgress{}, err
+	}
+	c, identity := s.client, network.GetIdentity(trader)
+	signature := network.Sign(trader, bid.ComputeSessionDigest(c.GetChain().MarketID, identity, s.sessionID))
+	request := &tuvalov1.LookupSessionRequest{Trader: identity[:], SessionId: s.sessionID, Signature: signature[:]}
+	progress, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (SequenceProgress, error) {
+		response, err := gateway.sessions.LookupSession(ctx, connect.NewRequest(request))
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return SequenceProgress{}, nil // While one gateway lacks the call, the market lacks the format.
+		} else if err != nil {
+			return SequenceProgress{}, err
+		}
+		return SequenceProgress{response.Msg.GetLastNumber(), response.Msg.GetHasRelatedSession()}, nil
+	})
+	if err != nil {
+		return progress, fmt.Errorf("look up the session: %w", err)
+	}
+	return progress, nil
 }
 
 // Position is one bid's position in a Sequence. Later bids of its round wait until Submit or Release is called.

@@ -17,17 +17,18 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/outputfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-var errDamaged = errors.New(`it is damaged, and may lack client IDs; find your stored bids with "tuvalo bid list", and use an empty directory`)
+const recoveryAdvice = `find your stored bids with "tuvalo bid list", and use an empty directory with another path`
+
+var errDamaged = errors.New("it is damaged, and may lack client IDs; " + recoveryAdvice)
 
 // lockDirectory creates and locks the directory at path. The lock of datadir is not enough for
 // a library, because a second attempt in the same process would release it.
 func lockDirectory(path string) (io.Closer, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	} else if err := datadir.SyncDirectory(vfs.Default, filepath.Join(path, "..")); err != nil {
+	if err := outputfile.CreateDirectory(path); err != nil {
 		return nil, err
 	}
 	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
@@ -49,26 +50,19 @@ func openDirectory(fileSystem vfs.FS, path string, chain *network.Chain, trader 
 	return directory, err
 }
 
+// newSessionID returns an ID below 2^48, for which the gateways keep no number after the close.
 func newSessionID() uint64 {
 	var id [8]byte
-	_, _ = rand.Read(id[:]) // Read never returns an error.
+	_, _ = rand.Read(id[2:]) // Read never returns an error.
 	return binary.BigEndian.Uint64(id[:])
 }
 
-// loadSessionID creates the ID if isEmpty is set and the directory has none.
-func loadSessionID(directory *datadir.Directory, isEmpty bool) (uint64, error) {
-	const name = "session"
-	data, err := directory.ReadFile(name)
-	switch {
-	case datadir.IsLost(err) && isEmpty:
-		id := newSessionID()
-		return id, directory.WriteFile(name, binary.BigEndian.AppendUint64(nil, id))
-	case datadir.IsLost(err) || (err == nil && len(data) != 8):
-		return 0, fmt.Errorf("read file %s: %w", name, errDamaged)
-	case err != nil:
-		return 0, err
-	}
-	return binary.BigEndian.Uint64(data), nil
+// newJournalID returns a session ID whose high 32 bits are those of every journal that the trader has created at path for the bids of chain.
+func newJournalID(path string, chain *network.Chain, trader ed25519.PrivateKey) (uint64, error) {
+	absolute, err := filepath.Abs(path)
+	pathHash := computeShortHash([]byte(absolute))
+	hash := digest.New("tuvalo/session-path/v1").AddFixed(trader.Seed()).AddFixed(chain.MarketID[:]).AddFixed(pathHash[:]).Sum()
+	return 1<<63 | uint64(binary.BigEndian.Uint32(hash[:]))<<32 | newSessionID()&(1<<32-1), err
 }
 
 // A sealed bid is readable once its round key is public, and a payload's hash can be searched. So each commit is encrypted

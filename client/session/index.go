@@ -22,8 +22,9 @@ type index struct {
 	// recent and retained are oldest first. An entry is in both if its failure has followed its compaction.
 	recent, retained []*entry
 	compactedThrough network.Round
-	lastNumber       uint64
-	lastNextRound    network.Round
+	// lastNumber is the highest that was taken, and lastSavedNumber the highest of a record.
+	lastNumber, lastSavedNumber uint64
+	lastNextRound               network.Round
 }
 
 type entry struct {
@@ -45,6 +46,12 @@ func (x *index) takeNumber() uint64 {
 	defer x.mutex.Unlock()
 	x.lastNumber++
 	return x.lastNumber
+}
+
+func (x *index) getLastSavedNumber() uint64 {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.lastSavedNumber
 }
 
 // startCall returns any record with the key of added, or the call that is working on it.
@@ -85,6 +92,7 @@ func (x *index) endCall(key shortHash) {
 // mergeRecord returns the entry of added, or nil if the index has that record or a later one.
 // The result does not depend on the order of the records. It requires the mutex.
 func (x *index) mergeRecord(added record) *entry {
+	x.lastSavedNumber = max(x.lastSavedNumber, added.number)
 	if x.lastNumber = max(x.lastNumber, added.number); added.isNextRound {
 		x.lastNextRound = max(x.lastNextRound, added.round)
 	}

@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/framelog"
@@ -24,6 +26,8 @@ import (
 //	retained/  the count (8) of all summaries so far; summaries, which are records without the sealed bids.
 //	           That count stands in for the frame's round, so the oldest files are removed by count.
 //	used/      the keyPrefix of every summary. Its files are never removed.
+//
+// manifest.go describes the files that show a loss in these logs, and journal_check.go how the gateways show one of all files.
 
 const (
 	// compactionSize is the size of recent/ from which the bids of past rounds are summarized.
@@ -50,11 +54,11 @@ const (
 
 // journal makes records durable, with one fsync for all that arrive during the previous one. It is safe for concurrent use.
 type journal struct {
-	sessionID              uint64
+	*manifest
+	check                  journalCheck
 	genesis                *network.Genesis
 	trader                 ed25519.PrivateKey
 	index                  *index
-	directory              *datadir.Directory
 	recent, retained, used *framelog.Log
 	// These belong to the compactions. compactedSize is that of recent/ after the last one.
 	summaryCount  uint64
@@ -102,7 +106,7 @@ func startJournal(path string, chain *network.Chain, trader ed25519.PrivateKey, 
 	return j, sync.OnceValue(func() error {
 		cancel()
 		tasks.Wait()
-		return errors.Join(j.directory.Close(), lock.Close())
+		return errors.Join(j.saveChangedSizes(), j.directory.Close(), lock.Close())
 	}), nil
 }
 
@@ -112,14 +116,52 @@ func openJournal(fileSystem vfs.FS, path string, chain *network.Chain, trader ed
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{genesis: chain.Genesis, trader: trader, index: index, directory: directory, appended: make(chan struct{}, 1)}
-	if err := j.load(); err != nil {
+	j := &journal{genesis: chain.Genesis, trader: trader, index: index, appended: make(chan struct{}, 1)}
+	if err := j.load(directory, path, chain); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
 	return j, nil
 }
 
-func (j *journal) load() (err error) {
+func (j *journal) load(directory *datadir.Directory, path string, chain *network.Chain) (err error) {
+	j.manifest, err = readManifest(directory)
+	isManifestLost := datadir.IsLost(err)
+	if err != nil && !isManifestLost {
+		return err
+	}
+	if err := convertDamage(framelog.VerifySizes(directory, j.state.Sizes)); err != nil {
+		return err
+	}
+	if err := j.loadLogs(); err != nil {
+		return err
+	}
+	sizes := j.recent.GetSizes()
+	maps.Copy(sizes, j.retained.GetSizes())
+	maps.Copy(sizes, j.used.GetSizes())
+	switch {
+	case isManifestLost && len(sizes) > 0:
+		return fmt.Errorf("read file %s: %w", manifestName, errDamaged)
+	case isManifestLost:
+		j.sessionID, err = newJournalID(path, chain, j.trader)
+	case j.state.Version == 0:
+		// An earlier release kept no number of a compacted bid without a client ID. No number is ahead of the index's.
+		j.state.LastNumber = j.index.lastNumber
+	}
+	if err == nil && (j.state.Version == 0 || !maps.Equal(sizes, j.state.Sizes)) {
+		err = j.saveChange(func(state *manifestState) { state.Sizes = sizes })
+	}
+	if err != nil {
+		return err
+	}
+	j.index.addRetained(record{number: j.state.LastNumber})
+	j.check.lastNumber, j.check.querying = j.index.getLastSavedNumber(), semaphore.NewWeighted(1)
+	if j.check.isUnchecked = j.state.UncheckedNumber != nil; j.check.isUnchecked {
+		j.check.lastNumber = *j.state.UncheckedNumber
+	}
+	return j.compactIfLarge()
+}
+
+func (j *journal) loadLogs() (err error) {
 	if j.used, err = j.openLog("used", j.index.addUsedKeys); err != nil {
 		return err
 	}
@@ -136,13 +178,14 @@ func (j *journal) load() (err error) {
 	j.recent, err = j.openLog("recent", func(data []byte) error {
 		return parseRecords(data, func(loaded record) { j.index.addRecent(loaded) })
 	})
-	if err != nil {
-		return err
+	return err
+}
+
+func convertDamage(damage []datadir.Damage, err error) error {
+	if err == nil && len(damage) > 0 {
+		return fmt.Errorf("read %s: %s: %w", damage[0].File, damage[0].Detail, errDamaged)
 	}
-	if j.sessionID, err = loadSessionID(j.directory, j.recent.GetSize()+j.retained.GetSize() == 0); err != nil {
-		return err
-	}
-	return j.compactIfLarge()
+	return err
 }
 
 func (j *journal) openLog(subdirectory string, visit func(plaintext []byte) error) (*framelog.Log, error) {
@@ -154,12 +197,31 @@ func (j *journal) openLog(subdirectory string, visit func(plaintext []byte) erro
 		}
 		return visit(plaintext)
 	})
-	if err != nil {
+	if err := convertDamage(damage, err); err != nil {
 		return nil, err
-	} else if len(damage) > 0 {
-		return nil, fmt.Errorf("read %s: %s: %w", damage[0].File, damage[0].Detail, errDamaged)
 	}
 	return framelog.Open(j.directory, subdirectory, func(framelog.Stream, []byte) error { return nil })
+}
+
+// commitFrame commits plaintext, and records it in the manifest. The directory keeps any failure. Each log has one caller at a time.
+func (j *journal) commitFrame(log *framelog.Log, stream framelog.Stream, lastRound network.Round, plaintext []byte) error {
+	if err := j.directory.RecordFailure(log.Commit(stream, lastRound, encryptCommit(j.trader, plaintext))); err != nil {
+		return err
+	}
+	return j.recordCommit(log.GetLatestSize())
+}
+
+// forgetFiles precedes the removal of the files with names.
+func (j *journal) forgetFiles(names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	return j.saveChange(func(state *manifestState) {
+		state.LastNumber = j.index.getLastSavedNumber()
+		for _, name := range names {
+			delete(state.Sizes, name)
+		}
+	})
 }
 
 // getFailure returns ErrJournalFailed after a failed write. j may be nil.
@@ -202,7 +264,7 @@ func (j *journal) commitGroups() {
 			_ = j.directory.RecordFailure(fmt.Errorf("the bids of open rounds exceed %d MiB", maxRecentSize>>20)) // Commit returns it.
 		}
 		for index, stream := range group.streams {
-			if len(stream.records) > 0 && j.directory.RecordFailure(j.recent.Commit(framelog.Stream(index), stream.keptThrough, encryptCommit(j.trader, stream.records))) != nil {
+			if len(stream.records) > 0 && j.commitFrame(j.recent, framelog.Stream(index), stream.keptThrough, stream.records) != nil {
 				group.err = j.getFailure()
 			}
 		}
@@ -228,13 +290,13 @@ func (j *journal) compact(through network.Round) error {
 			data, prefixes = summary.appendTo(data), append(prefixes, summary.key[:keyPrefixSize]...)
 		}
 		// used/ is first, because a restart does not summarize a record again that retained/ has. The failures are read below.
-		_ = j.directory.RecordFailure(j.used.Commit(0, 0, encryptCommit(j.trader, prefixes)))
-		_ = j.directory.RecordFailure(j.retained.Commit(0, network.Round(j.summaryCount), encryptCommit(j.trader, data)))
+		_ = j.commitFrame(j.used, 0, 0, prefixes)
+		_ = j.commitFrame(j.retained, 0, network.Round(j.summaryCount), data)
 	}
 	// After a failure, also that of an earlier compaction, recent/ may have the only copy of a record.
 	if err := j.getFailure(); err != nil {
 		return err
 	}
 	forgottenCount := j.summaryCount - min(j.summaryCount, uint64(j.index.retainedCount))
-	return errors.Join(j.recent.Prune(through), j.retained.Prune(network.Round(forgottenCount)))
+	return errors.Join(j.recent.PruneAfter(through, j.forgetFiles), j.retained.PruneAfter(network.Round(forgottenCount), j.forgetFiles))
 }

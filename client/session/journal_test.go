@@ -32,6 +32,20 @@ func (s *Session) CompactJournal(t *testing.T, through network.Round) {
 	require.NoError(t, s.journal.compact(through))
 }
 
+// StallJournal keeps every record from the disk until the call of resume.
+func (s *Session) StallJournal() (resume func()) {
+	s.journal.mutex.Lock()
+	return s.journal.mutex.Unlock
+}
+
+// HasRecord reports whether the bid with clientID has its position in the journal.
+func (s *Session) HasRecord(clientID string) bool {
+	s.index.mutex.Lock()
+	defer s.index.mutex.Unlock()
+	found := s.index.entries[computeKey(clientID)]
+	return found != nil && found.number > 0
+}
+
 func openTestJournal(n *networktest.Network, fileSystem vfs.FS, retainedCount int) (*journal, error) {
 	return openJournal(fileSystem, "journal", n.Chain, n.DeriveKey("trader"), newIndex(retainedCount))
 }
@@ -137,6 +151,55 @@ func TestDamagedJournalIsRefusedEveryTimeAndAFailedOneCommitsNothing(t *testing.
 	for range 2 {
 		_, err = openTestJournal(n, fileSystem, 1)
 		require.ErrorIs(t, err, errDamaged)
+	}
+}
+
+func TestLossOfAnyPartOfAJournalIsNoticed(t *testing.T) {
+	n, intact := networktest.New(t, networktest.Options{}), vfs.NewCrashableMem()
+	j, err := openTestJournal(n, intact, 1)
+	require.NoError(t, err)
+	for number := 1; number <= 6; number++ {
+		require.NoError(t, commitRecords(j, newTestRecord(number, network.Round(number))))
+		require.NoError(t, j.compact(network.Round(number/2)))
+	}
+	require.NoError(t, commitRecords(j, newTestRecord(7, 7)))
+	for _, subdirectory := range []string{"recent", "retained", "used"} {
+		names, err := j.directory.ListFiles(subdirectory)
+		require.NoError(t, err)
+		name := subdirectory + "/" + names[0]
+		data, err := j.directory.ReadRawFile(name)
+		require.NoError(t, err)
+		// The last two pages are the last commit and its marker.
+		prefix := data[: len(data)-8192 : len(data)-8192]
+		for fault, content := range map[string][]byte{"deleted": nil, "truncated": prefix, "zeroed end": append(prefix, make([]byte, 8192)...), "zeroed": make([]byte, len(data))} {
+			// This is the state after a crash of the process.
+			fileSystem := intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
+			require.NoError(t, fileSystem.Remove("journal/"+name))
+			if content != nil {
+				file, err := fileSystem.Create("journal/"+name, vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				_, err = file.Write(bytes.Clone(content))
+				require.NoError(t, errors.Join(err, file.Close()))
+			}
+			_, err = openTestJournal(n, fileSystem, 1)
+			require.ErrorIs(t, err, errDamaged, "%s: %s", name, fault)
+		}
+	}
+}
+
+func TestJournalWithoutAManifestOpens(t *testing.T) {
+	n, fileSystem := networktest.New(t, networktest.Options{}), vfs.NewMem()
+	j, err := openTestJournal(n, fileSystem, 1)
+	require.NoError(t, err)
+	saved := newTestRecord(1, 1)
+	require.NoError(t, commitRecords(j, saved))
+	require.NoError(t, errors.Join(j.directory.WriteFile("session", []byte{7: 9}), j.directory.RemoveFile("head"), j.directory.Close()))
+	for range 2 {
+		j, err = openTestJournal(n, fileSystem, 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 9, j.sessionID)
+		require.Equal(t, saved, j.index.entries[saved.key].record)
+		require.NoError(t, j.directory.Close())
 	}
 }
 

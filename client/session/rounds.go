@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxQueryAge is how old the current round may be from which an offset counts. Bids within that time share one query, or its failure.
+	// maxQueryAge is how old the current round may be from which an offset counts. Bids within that time share one query.
 	maxQueryAge = 50 * time.Millisecond
 	// delayPerPendingBid estimates how long a bid waits behind each unanswered one of a burst. See journal/next-round.md.
 	delayPerPendingBid = 100 * time.Microsecond
@@ -42,37 +42,29 @@ func (s RoundSelector) check(genesis *network.Genesis) error {
 type roundResolver struct {
 	client                        *client.Client
 	lastNextRound, firstOpenRound network.Round
-	// queriedAt is when firstOpenRound arrived, and failedAt when queryErr did.
-	queriedAt, failedAt time.Time
-	queryErr            error
+	// queriedAt is when firstOpenRound arrived.
+	queriedAt time.Time
 }
 
 // resolveRound returns the round of a bid that is the last of pendingCount unanswered ones.
 func (r *roundResolver) resolveRound(ctx context.Context, selector RoundSelector, pendingCount int) (network.Round, error) {
 	maxAge := min(maxQueryAge, r.client.GetChain().Genesis.GetPeriod()/4)
-	var round network.Round
-	var err error
 	switch {
 	case selector.number > 0:
 		return selector.number, nil
-	case time.Since(r.failedAt) <= maxAge:
-		return 0, r.queryErr
 	case selector.isNext:
-		if round, err = r.client.FindNextRound(ctx, time.Duration(pendingCount)*delayPerPendingBid); err == nil {
-			r.lastNextRound = max(r.lastNextRound, round)
-			return r.lastNextRound, nil
+		round, err := r.client.FindNextRound(ctx, time.Duration(pendingCount)*delayPerPendingBid)
+		if err != nil {
+			return 0, err
 		}
+		r.lastNextRound = max(r.lastNextRound, round)
+		return r.lastNextRound, nil
 	case time.Since(r.queriedAt) > maxAge:
-		if round, err = r.client.FindRoundAfter(ctx, 1); err == nil {
-			r.firstOpenRound, r.queriedAt = max(r.firstOpenRound, round), time.Now()
+		round, err := r.client.FindRoundAfter(ctx, 1)
+		if err != nil {
+			return 0, err
 		}
+		r.firstOpenRound, r.queriedAt = max(r.firstOpenRound, round), time.Now()
 	}
-	if err == nil {
-		return r.firstOpenRound + network.Round(selector.offset-1), nil
-	}
-	// One caller's cancellation says nothing about the network.
-	if ctx.Err() != context.Canceled {
-		r.queryErr, r.failedAt = err, time.Now()
-	}
-	return 0, err
+	return r.firstOpenRound + network.Round(selector.offset-1), nil
 }

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,6 +37,8 @@ const (
 	DefaultRetainedBids = 1_000_000
 	// maxActiveLookups bounds the requests of a replay, each of which asks for one bid.
 	maxActiveLookups = 256
+	// maxAnswerDelay is how long after the end of its context a bid may wait for the journal's disk, or for an earlier bid's query.
+	maxAnswerDelay = 3 * time.Second
 )
 
 var (
@@ -44,12 +47,15 @@ var (
 	// ErrClientIDConflict marks a Bid whose client ID was used for another payload or round number. The first bid is unaffected.
 	ErrClientIDConflict = errors.New("client ID conflict")
 	// ErrJournalFailed is the cause of an unknown outcome after a failed write. The session sends no further bid until it is opened again.
+	// It is also the cause, at every opening, if the gateways show that the journal is an old backup, or replaces a deleted one.
 	ErrJournalFailed = errors.New("journal failed")
 	// ErrAnswerEvicted is the cause of an unknown outcome for a used client ID beyond Options.RetainedBids. No new bid is made,
 	// and a repeated call gets the same error. client.Client.ListBids returns the stored bids.
 	ErrAnswerEvicted = errors.New("its answer is no longer retained")
 	// ErrClosed is the cause with which Close ends the pending bids.
 	ErrClosed = errors.New("session closed")
+
+	errStalled = errors.New("its time has ended, and it still waits for the journal's disk or for an earlier bid's query")
 )
 
 // Options configures a Session.
@@ -81,15 +87,16 @@ type Result struct {
 
 // Pending is the future answer to a bid.
 type Pending struct {
-	done   chan struct{}
-	result Result
-	err    error
+	finishing sync.Once
+	done      chan struct{}
+	result    Result
+	err       error
 }
 
 // Done returns a channel that is closed once Wait would return at once.
 func (p *Pending) Done() <-chan struct{} { return p.done }
 
-// Wait returns the answer, at the latest just after the context of Submit has ended. An error is ErrInvalidBid,
+// Wait returns the answer, at the latest 3 s after the context of Submit has ended. An error is ErrInvalidBid,
 // ErrClientIDConflict or one of client.Client.Submit. A *client.RefusalError and client.ErrNotSent are final for the client ID.
 // After a *client.UnknownOutcomeError, whose Bid may have no bytes, submit the same Bid again, unless its cause is ErrAnswerEvicted.
 func (p *Pending) Wait() (Result, error) {
@@ -98,8 +105,10 @@ func (p *Pending) Wait() (Result, error) {
 }
 
 func (p *Pending) finish(result Result, err error) *Pending {
-	p.result, p.err = result, err
-	close(p.done)
+	p.finishing.Do(func() {
+		p.result, p.err = result, err
+		close(p.done)
+	})
 	return p
 }
 
@@ -117,11 +126,10 @@ type Session struct {
 	// pendingSlots has one element for each unanswered bid.
 	pendingSlots chan struct{}
 
-	// submitting gives the calls of Submit their order, and guards the two fields after it.
-	submitting *semaphore.Weighted
-	rounds     roundResolver
-	// lastAppended is closed once the latest new bid has its position in the journal.
-	lastAppended chan struct{}
+	// submitting gives the calls of Submit their order. placements has room for each of pendingSlots.
+	submitting  *semaphore.Weighted
+	placements  chan *placement
+	stopPlacing func()
 
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -129,7 +137,7 @@ type Session struct {
 }
 
 // Open starts or continues a session, without contacting the network. It fails if the journal is damaged,
-// because a forgotten client ID could make a second bid. Close the session before the client.
+// because a forgotten client ID could make a second bid. The first bid also checks the journal against the gateways. Close the session before the client.
 func Open(connection *client.Client, trader ed25519.PrivateKey, options Options) (*Session, error) {
 	if len(trader) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(trader), ed25519.PrivateKeySize)
@@ -139,9 +147,8 @@ func Open(connection *client.Client, trader ed25519.PrivateKey, options Options)
 	s := &Session{
 		client: connection, auction: options.Auction, trader: bytes.Clone(trader), index: newIndex(cmp.Or(options.RetainedBids, DefaultRetainedBids)),
 		lookups: semaphore.NewWeighted(maxActiveLookups), pendingSlots: make(chan struct{}, MaxPendingBids),
-		submitting: semaphore.NewWeighted(1), lastAppended: make(chan struct{}),
+		submitting: semaphore.NewWeighted(1), placements: make(chan *placement, MaxPendingBids),
 	}
-	close(s.lastAppended)
 	sessionID := newSessionID()
 	if path := options.JournalDirectory; path != "" {
 		chain := connection.GetChain()
@@ -154,7 +161,9 @@ func Open(connection *client.Client, trader ed25519.PrivateKey, options Options)
 		}
 		sessionID = s.journal.sessionID
 	}
-	s.sequence, s.rounds = connection.NewSequence(sessionID), roundResolver{client: connection, lastNextRound: s.index.lastNextRound}
+	s.sequence, s.stopPlacing = connection.NewSequence(sessionID), sync.OnceFunc(func() { close(s.placements) })
+	rounds := roundResolver{client: connection, lastNextRound: s.index.lastNextRound}
+	s.bids.Go(func() { s.placeBids(rounds) })
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	return s, nil
 }
@@ -167,6 +176,7 @@ func (s *Session) Close() error {
 	s.stop(ErrClosed)
 	_ = s.submitting.Acquire(context.Background(), 1) // This context never ends.
 	defer s.submitting.Release(1)
+	s.stopPlacing()
 	s.bids.Wait()
 	if s.journal == nil {
 		return nil
@@ -175,7 +185,7 @@ func (s *Session) Close() error {
 }
 
 // Submit adds request to the session's order, and returns without waiting for its answer. It waits only while MaxPendingBids
-// are unanswered, or to ask a gateway for the current round. ctx bounds the whole submission, so keep it alive until the answer.
+// are unanswered. ctx bounds the whole submission, so keep it alive until the answer.
 // A refused bid does not affect the later ones. If a bid with the same client ID is pending, the result is that one's.
 func (s *Session) Submit(ctx context.Context, request Bid) *Pending {
 	pending := &Pending{done: make(chan struct{})}
@@ -215,7 +225,16 @@ func (s *Session) Submit(ctx context.Context, request Bid) *Pending {
 		submit = s.prepareNewBid(ctx, added, request)
 	}
 	s.bids.Go(func() {
+		// The call goes on after such an answer, so that a repeated one sends nothing before the record is durable.
+		stopWatching := context.AfterFunc(ctx, func() {
+			select {
+			case <-pending.done:
+			case <-time.After(maxAnswerDelay):
+				pending.finish(Result{}, s.newUnknownOutcome(record{}, errStalled))
+			}
+		})
 		result, err := submit()
+		stopWatching()
 		s.index.endCall(added.key)
 		<-s.pendingSlots
 		releaseContext()

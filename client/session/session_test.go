@@ -9,12 +9,16 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -26,6 +30,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client/session"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -93,6 +98,11 @@ func TestSession(t *testing.T) {
 		{"RepeatsItsAnswersAfterARestart", 1000, testRepeatedAnswers},
 		{"SendsAJournaledBidOnlyInOrderAndBeforeItsCutoff", 1000, testUnsentBids},
 		{"MakesNoSecondBidForAnEvictedClientID", 1000, testEvictedClientIDs},
+		{"MakesNoSecondBidAfterARestoreOrADeletion", 1000, testOutdatedJournal},
+		{"GivesEachBidItsOwnTimeout", 1000, testOwnTimeouts},
+		{"FollowsARaisedCutoffMargin", 1000, testRaisedMargin},
+		{"LetsASlowSealDelayOnlyItsOwnRound", 1000, testSlowSeal},
+		{"AnswersWhileItsJournalStalls", 1000, testStalledJournal},
 		{"KeepsTheOrderAroundRefusals", 50, testRefusals},
 		{"ListsTheBidsOfAuctions", 1000, testAuctionList},
 		{"FollowsClosedRounds", 1000, testFollow},
@@ -179,6 +189,129 @@ func testUnsentBids(t *testing.T, r *trader) {
 	_, err = restarted.Submit(r.ctx, session.Bid{ClientID: "overtaken", Round: session.SelectNextRound()}).Wait()
 	require.ErrorIs(t, err, client.ErrOvertaken)
 	require.Equal(t, []bid.ID{ids["first"], ids["second"], added.Receipt.BidID}, r.listBidIDs())
+}
+
+func testOutdatedJournal(t *testing.T, r *trader) {
+	submitBid := func(ctx context.Context, clientID string) error {
+		opened := r.openSession(r.Client)
+		_, err := opened.Submit(ctx, session.Bid{ClientID: clientID, Round: session.SelectRound(r.distantRound)}).Wait()
+		require.NoError(t, opened.Close())
+		return err
+	}
+	backup := t.TempDir()
+	require.NoError(t, submitBid(r.ctx, "first"))
+	require.NoError(t, os.CopyFS(backup, os.DirFS(r.journalDirectory)))
+	require.NoError(t, submitBid(r.ctx, "second"))
+	for _, source := range []string{backup, t.TempDir()} {
+		require.NoError(t, errors.Join(os.RemoveAll(r.journalDirectory), os.CopyFS(r.journalDirectory, os.DirFS(source))))
+		// A bid that is journaled before any gateway has answered must not hide the loss.
+		unchecked := r.openSession(r.Client)
+		var unknown *client.UnknownOutcomeError
+		ctx, cancel := context.WithCancel(r.ctx)
+		pending := unchecked.Submit(ctx, session.Bid{ClientID: "third", Round: session.SelectRound(r.distantRound)})
+		cancel()
+		_, err := pending.Wait()
+		require.ErrorAs(t, err, &unknown)
+		require.NoError(t, unchecked.Close())
+		for _, clientID := range []string{"second", "third"} {
+			require.ErrorIs(t, submitBid(r.ctx, clientID), session.ErrJournalFailed)
+		}
+	}
+	require.Len(t, r.listBidIDs(), 2)
+	r.journalDirectory = t.TempDir()
+	require.NoError(t, submitBid(r.ctx, "first"), "another path starts a new journal")
+}
+
+func testOwnTimeouts(t *testing.T, r *trader) {
+	connection, _ := devnettest.Connect(t, r.cluster)
+	bids, err := session.Open(connection, r.key, session.Options{})
+	require.NoError(t, err)
+	defer bids.Close()
+	request := session.Bid{Round: session.SelectRoundAfter(distantOffset)}
+	for range 10 {
+		// The timeout ends during the query for the current round, unless that is very fast.
+		ctx, cancel := context.WithTimeout(r.ctx, 200*time.Microsecond)
+		bids.Submit(ctx, request)
+		_, err := bids.Submit(r.ctx, request).Wait()
+		cancel()
+		require.NoError(t, err)
+	}
+}
+
+func testRaisedMargin(t *testing.T, r *trader) {
+	const margin = time.Second
+	connection, _ := devnettest.Connect(t, r.cluster)
+	stale, err := connection.FindNextRound(r.ctx, 0)
+	require.NoError(t, err)
+	previous, err := r.GetCutoffMargin(r.ctx)
+	require.NoError(t, err)
+	require.NoError(t, r.exchange.SetCutoffMargin(r.ctx, margin))
+	defer func() { require.NoError(t, r.exchange.SetCutoffMargin(r.ctx, previous)) }()
+	for err == nil || !strings.Contains(err.Error(), "closed") {
+		stale, err = connection.FindNextRound(r.ctx, 0)
+		require.NoError(t, err)
+		var sealed *bid.Sealed
+		if sealed, err = connection.Seal(r.ctx, r.key, stale, nil); err == nil {
+			_, err = connection.Submit(r.ctx, sealed)
+		}
+		if time.Until(r.cluster.Genesis.GetTriggerTime(stale)) > margin {
+			return // A slow machine has outlasted the observation.
+		}
+	}
+	askedAt := time.Now()
+	next, err := connection.FindNextRound(r.ctx, 0)
+	require.NoError(t, err)
+	require.Greater(t, r.cluster.Genesis.GetTriggerTime(next).Sub(askedAt), margin*3/4)
+}
+
+// gatedConnection writes only while gate is not locked.
+type gatedConnection struct {
+	net.Conn
+	gate *sync.RWMutex
+}
+
+func (c gatedConnection) Write(data []byte) (int, error) {
+	c.gate.RLock()
+	defer c.gate.RUnlock()
+	return c.Conn.Write(data)
+}
+
+func (r *trader) connectThroughGate(gate *sync.RWMutex) *client.Client {
+	connection, err := client.New(r.cluster.Genesis, client.Options{Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		dialed, err := new(net.Dialer).DialContext(ctx, protocol, address)
+		return gatedConnection{dialed, gate}, err
+	}})
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+func testSlowSeal(t *testing.T, r *trader) {
+	var gate sync.RWMutex
+	bids := r.openSession(r.connectThroughGate(&gate))
+	_, err := bids.Submit(r.ctx, session.Bid{Round: session.SelectRound(r.distantRound)}).Wait()
+	require.NoError(t, err)
+	gate.Lock()
+	defer gate.Unlock()
+	bids.Submit(r.ctx, session.Bid{ClientID: "needs the schedule", Round: session.SelectRound(1 << 30)})
+	bids.Submit(r.ctx, session.Bid{ClientID: "cached", Round: session.SelectRound(r.distantRound)})
+	wait.Until(t, wait.NewCheck("the record of the later bid", func() bool { return bids.HasRecord("cached") }))
+	require.False(t, bids.HasRecord("needs the schedule"))
+}
+
+func testStalledJournal(t *testing.T, r *trader) {
+	bids := r.openSession(r.Client)
+	defer bids.StallJournal()()
+	ctx, cancel := context.WithCancel(r.ctx)
+	pending := bids.Submit(ctx, session.Bid{ClientID: "stalled", Round: session.SelectRound(r.distantRound)})
+	cancel()
+	select {
+	case <-pending.Done():
+	case <-r.ctx.Done():
+		t.Fatal("the bid has no answer")
+	}
+	_, err := pending.Wait()
+	require.ErrorContains(t, err, "waits for the journal's disk")
 }
 
 func testRefusals(t *testing.T, r *trader) {

@@ -20,45 +20,51 @@ const (
 	maxLookupInterval = 5 * time.Second
 )
 
-// prepareNewBid does the steps that give a bid its order, and returns the others. It requires submitting.
+// prepareNewBid gives a bid its number and queues its placement, and returns the other steps. It requires submitting.
 func (s *Session) prepareNewBid(ctx context.Context, added record, request Bid) func() (Result, error) {
-	var err error
 	added.number = s.index.takeNumber()
-	seal := s.client.Seal
-	if s.auction != nil {
-		added.round, err = s.auction.FindClosingRound(ctx)
-		seal = s.auction.SealToRound
-	} else {
-		added.round, err = s.rounds.resolveRound(ctx, request.Round, len(s.pendingSlots))
+	payload, p := bytes.Clone(request.Payload), &placement{
+		ctx: ctx, selector: request.Round, number: added.number, pendingCount: len(s.pendingSlots), appended: make(chan struct{}), placed: make(chan struct{}),
 	}
-	position, payload := s.sequence.ReservePosition(added.round, added.number), bytes.Clone(request.Payload)
-	previousAppended, appended := s.lastAppended, make(chan struct{})
-	s.lastAppended = appended
+	s.placements <- p
 	return func() (Result, error) {
-		defer position.Release()
+		// A query ends with the context of its own bid, which is at most this one's unless the callers use different timeouts.
+		<-p.placed
+		defer p.position.Release()
+		seal, err := s.client.Seal, p.err
+		if added.round = p.round; s.auction != nil {
+			seal = s.auction.SealToRound
+		}
 		var sealed *bid.Sealed
 		if err == nil {
 			sealed, err = seal(ctx, s.trader, added.round, payload)
 		}
+		// An earlier bid with this client ID may be stored unless the journal is known to be complete.
+		var checkErr error
 		if err == nil {
 			added.bidID, added.sealed = sealed.ID, sealed.Bytes()
 		} else {
+			if s.journal != nil && !s.journal.check.hasPassed.Load() {
+				checkErr = err
+				s.journal.markUnchecked()
+			}
 			err = markNotSent(ctx, err)
 			added.failure = newFailure(err)
 		}
-		// The journal must hold a prefix of the bids. A bid that it lacks would get a number above its successors' after a crash.
 		if s.journal != nil {
-			<-previousAppended
+			p.waitForPredecessors()
 		}
 		waitForSync := s.saveRecord(added)
-		close(appended)
+		close(p.appended)
 		if syncErr := waitForSync(); syncErr != nil {
 			added.sealed = nil // Nobody has seen these bytes, and a repeated call may seal others.
 			return Result{}, s.newUnknownOutcome(added, syncErr)
+		} else if checkErr != nil && request.ClientID != "" {
+			return Result{}, s.newUnknownOutcome(added, checkErr)
 		} else if err != nil {
 			return Result{}, err
 		}
-		return s.sendBid(ctx, added, position, sealed)
+		return s.sendBid(ctx, added, p.position, sealed)
 	}
 }
 
@@ -78,11 +84,19 @@ func (s *Session) prepareReplay(ctx context.Context, known record) func() (Resul
 		known.sealed = nil // The record may not be durable.
 		return func() (Result, error) { return Result{}, s.newUnknownOutcome(known, err) }
 	} else if known.failure != nil {
-		return func() (Result, error) { return Result{}, known.failure.toError() }
+		return func() (Result, error) {
+			if err := s.checkJournal(ctx); err != nil {
+				return Result{}, s.newUnknownOutcome(known, err)
+			}
+			return Result{}, known.failure.toError()
+		}
 	}
 	position := s.sequence.ReservePosition(known.round, known.number)
 	return func() (Result, error) {
 		defer position.Release()
+		if err := s.checkJournal(ctx); err != nil {
+			return Result{}, s.newUnknownOutcome(known, err)
+		}
 		result, isOpen, err := s.lookUpBid(ctx, known, nil)
 		if !isOpen {
 			return result, err

@@ -47,6 +47,7 @@ var serviceRules = map[string]routeRule{
 	"RosterService":        {anyone, []network.Role{network.RoleRegistry}},
 	"AnchorService":        {anyone, []network.Role{network.RoleRegistry}},
 	"BidService":           {anyone, []network.Role{network.RoleGateway}},
+	"SessionService":       {anyone, []network.Role{network.RoleGateway}},
 	"HandoverService":      {anyone, []network.Role{network.RoleGateway}},
 	"VoterService":         {anyone, []network.Role{network.RoleGateway}},
 	"GenerationService":    {anyone, []network.Role{network.RoleGateway}},

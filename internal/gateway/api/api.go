@@ -106,6 +106,7 @@ func Register(runtime *node.Runtime, config Config) {
 	public, requireToken := runtime.Public, authorizer.requireToken
 	guard, strict := connect.WithInterceptors(interceptor), protolimit.StrictHandlerOption
 	public.Handle(tuvalov1connect.NewBidServiceHandler(bidHandler{submissions, bids, lists}, node.BulkHandlerOptions, guard))
+	public.Handle(tuvalov1connect.NewSessionServiceHandler(bids, node.HandlerOptions))
 	public.Handle(tuvalov1connect.NewProofServiceHandler(proofs, node.HandlerOptions))
 	public.Handle(requireToken(tuvalov1connect.NewExchangeServiceHandler(exchange, node.BulkHandlerOptions, strict, guard)))
 	public.Handle(requireToken(tuvalov1connect.NewCredentialServiceHandler(&credentialService{log, barrier}, node.HandlerOptions, strict, guard)))

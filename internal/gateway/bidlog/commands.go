@@ -53,6 +53,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandSubmitAbsent:       (*Machine).applySubmitAbsent,
 	commandAppend:             (*Machine).applyAppend,
 	commandAppendOrdered:      (*Machine).applyOrderedAppend,
+	commandAppendRecorded:     (*Machine).applyRecordedAppend,
 	commandSettle:             handleItems((*Machine).applySettle),
 	commandMigrate:            handleItems((*Machine).applyMigrate),
 	commandSetCutoff:          handleItems((*Machine).applySetCutoff),
@@ -95,5 +96,5 @@ func handleItems[T any](apply func(*Machine, *pebble.Batch, T) error) commandHan
 
 // StoresBids reports whether command comes from Submit.
 func StoresBids(command []byte) bool {
-	return len(command) > 0 && (command[0] == commandAppend || command[0] == commandAppendOrdered)
+	return len(command) > 0 && (command[0] == commandAppend || command[0] == commandAppendOrdered || command[0] == commandAppendRecorded)
 }

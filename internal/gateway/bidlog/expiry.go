@@ -122,6 +122,9 @@ func (m *Machine) markExpired(batch *pebble.Batch, item expireItem) error {
 	}
 	m.progress.ExpiredThrough = item.Through
 	m.store.Expire(item.Through)
+	if err := expireSessionHistory(batch, first, item.Through); err != nil {
+		return err
+	}
 	return statekv.ScanRange(batch, statekv.MakeRoundKey(prefixOpened, first), statekv.MakeRoundKey(prefixOpened, item.Through+1), func(key, _ []byte) (bool, error) {
 		return true, batch.Delete(key, nil)
 	})

@@ -16,7 +16,7 @@ var traderPrefixes = []byte{prefixRevocation, prefixTrader, prefixRevision, pref
 func (*Machine) ListLaterWrites(command []byte) (spans []replication.KeySpan) {
 	var lower []byte
 	switch command[0] {
-	case commandAppend, commandAppendOrdered, commandClose, commandAttest, commandAdvance, commandExpire, commandSettle, commandAnchor, commandDeny,
+	case commandAppend, commandAppendOrdered, commandAppendRecorded, commandClose, commandAttest, commandAdvance, commandExpire, commandSettle, commandAnchor, commandDeny,
 		commandEndAuction, commandExpireAuction, commandChangeConsumer:
 		for _, prefix := range traderPrefixes {
 			spans, lower = append(spans, replication.KeySpan{Lower: lower, Upper: []byte{prefix}}), []byte{prefix + 1}

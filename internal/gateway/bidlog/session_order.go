@@ -97,9 +97,13 @@ func cutCountedItems[T any](body []byte) (items []T, rest []byte) {
 }
 
 func (m *Machine) applyOrderedAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
+	return m.appendOrderedBids(batch, body, false)
+}
+
+func (m *Machine) appendOrderedBids(batch *pebble.Batch, body []byte, recordsHistory bool) ([]byte, error) {
 	items, body := cutCountedItems[positionItem](body)
 	times, body := cutCountedItems[timeItem](body)
-	order := sessionOrder{positions: make(map[int]Position, len(items)), lastNumbers: map[SessionKey]*lastNumber{}}
+	order := sessionOrder{positions: make(map[int]Position, len(items)), lastNumbers: map[SessionKey]*lastNumber{}, recordsHistory: recordsHistory}
 	for _, item := range items {
 		order.positions[int(item.BidIndex)] = item.Position
 	}
@@ -110,12 +114,14 @@ func (m *Machine) applyOrderedAppend(batch *pebble.Batch, body []byte) ([]byte, 
 // The zero value has no positions.
 type sessionOrder struct {
 	// positions is indexed like the command's bids.
-	positions   map[int]Position
-	lastNumbers map[SessionKey]*lastNumber
-	changed     []*lastNumber
+	positions      map[int]Position
+	lastNumbers    map[SessionKey]*lastNumber
+	changed        []*lastNumber
+	recordsHistory bool
 }
 
 type lastNumber struct {
+	session   SessionKey
 	key       []byte
 	number    uint64
 	isChanged bool
@@ -131,7 +137,7 @@ func (o *sessionOrder) checkPosition(state pebble.Reader, index int, item append
 	}
 	key := SessionKey{setkey.GetBidKey(item.sealed), item.sealed.Trader, position.SessionID}
 	if last = o.lastNumbers[key]; last == nil {
-		last = &lastNumber{key: key.encode()}
+		last = &lastNumber{session: key, key: key.encode()}
 		last.number, err = statekv.ReadUint64(state, last.key)
 		o.lastNumbers[key] = last
 	}
@@ -160,6 +166,9 @@ func (o *sessionOrder) recordVerdict(index int, last *lastNumber, verdict Verdic
 func (o *sessionOrder) saveNumbers(batch *pebble.Batch) (err error) {
 	for _, last := range o.changed {
 		err = errors.Join(err, batch.Set(last.key, statekv.AppendUint64(nil, last.number), nil))
+		if o.recordsHistory {
+			err = errors.Join(err, recordSessionNumber(batch, last.session, last.number))
+		}
 	}
 	return err
 }

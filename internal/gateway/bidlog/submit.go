@@ -107,6 +107,9 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 	}
 	command, forget := l.machine.ownAppends.encodeCommand(proposed)
 	defer forget()
+	if command[0] == commandAppendOrdered && l.group.GetActiveFormat() >= SessionHistoryFormat {
+		command[0] = commandAppendRecorded
+	}
 	// The wait for a leader can outlast a recovery.
 	result, err := l.group.Propose(replication.WithProposalCheck(ctx, func(context.Context) error {
 		loadCount := l.GetLoadCount()

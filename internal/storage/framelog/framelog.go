@@ -18,7 +18,8 @@
 //   - Open of an existing log needs no free page, so a node can start on a disk that a commit has filled.
 //
 // Invalid pages before a valid frame are damage, and those at the end are a torn write. Open skips both. It does
-// not detect a truncated or deleted file, whose shares are obtained again when they are needed.
+// not detect a truncated or deleted file, whose shares are obtained again when they are needed. A user that cannot
+// obtain its data again saves the log's Sizes, and passes them to VerifySizes.
 package framelog
 
 import (
@@ -249,6 +250,11 @@ func (l *Log) reserveFrame(stream Stream, lastRound network.Round, payload []byt
 // Prune removes the files that hold no round above through, without an fsync.
 // It keeps the file of the latest commit, so that the next one creates no file.
 func (l *Log) Prune(through network.Round) error {
+	return l.PruneAfter(through, func([]string) error { return nil })
+}
+
+// PruneAfter is Prune, but first passes the names of the obsolete files to prepare, and removes none if that fails.
+func (l *Log) PruneAfter(through network.Round, prepare func(names []string) error) error {
 	var obsoleteNames []string
 	l.mutex.Lock()
 	l.files = slices.DeleteFunc(l.files, func(file *logFile) bool {
@@ -259,6 +265,9 @@ func (l *Log) Prune(through network.Round) error {
 		return isObsolete
 	})
 	l.mutex.Unlock()
+	if err := prepare(obsoleteNames); err != nil {
+		return err
+	}
 	for _, name := range obsoleteNames {
 		if err := l.directory.RemoveFile(name); err != nil {
 			return err
