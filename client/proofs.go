@@ -47,6 +47,8 @@ type ExportOptions struct {
 	AllSigners bool
 	// Report, if set, is called with the number of rounds written so far.
 	Report func(exportedCount uint64)
+	// ReportChanged, if set, is called with each round whose proof has MayHaveChanged, which the document omits.
+	ReportChanged func(round network.Round)
 }
 
 // ExportProofs writes the verified proofs of rounds as one JSON document, which
@@ -70,6 +72,9 @@ func (c *Client) ExportProofs(ctx context.Context, output io.Writer, rounds proo
 		for index := range proofs {
 			if err := writer.Add(c.GetChain(), entry, &proofs[index].Proof); err != nil {
 				return err
+			}
+			if exported := &proofs[index].Proof; exported.MayHaveChanged && options.ReportChanged != nil {
+				options.ReportChanged(exported.Release.Round)
 			}
 		}
 		remaining.First += network.Round(len(proofs))

@@ -11,8 +11,11 @@ import (
 // Proof shows that a round opened, who signed its release, and when.
 type Proof struct {
 	Release network.Release `json:"release"`
-	// Attestations are the first threshold that the gateways committed. They never change.
+	// Attestations are the first threshold that the gateways committed. They change only with MayHaveChanged.
 	Attestations []network.Attestation `json:"attestations"`
+	// MayHaveChanged is set if the gateways may have lost attestations of the round, so that an earlier proof, which stays
+	// valid, may have other signers and another opening time. Nobody signs it, so it is not part of saved evidence.
+	MayHaveChanged bool `json:"-"`
 	// LaterAttestations name further signers and do not affect OpenedAt.
 	LaterAttestations []network.Attestation `json:"later_attestations,omitempty"`
 	// Anchor is nil unless the round is known to be anchored. Like a later attestation, it changes nothing else in the proof.

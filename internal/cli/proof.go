@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -59,9 +60,16 @@ func newProofExportCommand() *cobra.Command {
 			stall.Reset(max(s.getWaitLimit(rounds.First+network.Round(exportedCount)), s.timeout))
 			reportProgress(exportedCount, rounds.GetCount())
 		}}
-		return s.writeEvidence(*outputPath, publicPermissions, func(output io.Writer) error {
+		var changed roundset.Set
+		options.ReportChanged = func(round network.Round) { changed = changed.Union(roundset.New(round, round)) }
+		err = s.writeEvidence(*outputPath, publicPermissions, func(output io.Writer) error {
 			return s.client.ExportProofs(ctx, output, rounds, options)
 		})
+		if err == nil && len(changed) > 0 {
+			printNote(command, "warning: the gateways may have lost attestations of %d rounds between %d and %d, "+
+				"so earlier proofs of those may have other signers; both are valid", changed.Count(), changed[0].First, changed.GetHighest())
+		}
+		return err
 	})
 }
 

@@ -1970,7 +1970,7 @@ func (x *GetProofsResponse) GetSchedule() *ScheduleRecords {
 type Proof struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
-	// The first threshold attestations that the gateways committed. They never change.
+	// The first threshold attestations that the gateways committed. They change only with `may_have_changed`.
 	Attestations      []*Attestation `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	LaterAttestations []*Attestation `protobuf:"bytes,3,rep,name=later_attestations,json=laterAttestations,proto3" json:"later_attestations,omitempty"`
 	// Unset if the round is unanchored or undecided.
@@ -1980,10 +1980,13 @@ type Proof struct {
 	// The anchor of the bids that such a round had before, if they differ.
 	LostAnchor *Anchor `protobuf:"bytes,6,opt,name=lost_anchor,json=lostAnchor,proto3" json:"lost_anchor,omitempty"`
 	// As in GetInclusionResponse.
-	AnchorStatus  RoundAnchorStatus `protobuf:"varint,20,opt,name=anchor_status,json=anchorStatus,proto3,enum=tuvalo.v1.RoundAnchorStatus" json:"anchor_status,omitempty"`
-	Denials       []*Vote           `protobuf:"bytes,21,rep,name=denials,proto3" json:"denials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AnchorStatus RoundAnchorStatus `protobuf:"varint,20,opt,name=anchor_status,json=anchorStatus,proto3,enum=tuvalo.v1.RoundAnchorStatus" json:"anchor_status,omitempty"`
+	Denials      []*Vote           `protobuf:"bytes,21,rep,name=denials,proto3" json:"denials,omitempty"`
+	// The gateways may have lost attestations of the round. An earlier proof, which stays valid, may have other signers and
+	// another opening time. Nobody signs this mark.
+	MayHaveChanged bool `protobuf:"varint,22,opt,name=may_have_changed,json=mayHaveChanged,proto3" json:"may_have_changed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Proof) Reset() {
@@ -2070,6 +2073,13 @@ func (x *Proof) GetDenials() []*Vote {
 		return x.Denials
 	}
 	return nil
+}
+
+func (x *Proof) GetMayHaveChanged() bool {
+	if x != nil {
+		return x.MayHaveChanged
+	}
+	return false
 }
 
 type OpenRoundRequest struct {
@@ -3324,7 +3334,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x14SubmitAnchorResponse\"u\n" +
 	"\x11GetProofsResponse\x12(\n" +
 	"\x06proofs\x18\x01 \x03(\v2\x10.tuvalo.v1.ProofR\x06proofs\x126\n" +
-	"\bschedule\x18\x02 \x01(\v2\x1a.tuvalo.v1.ScheduleRecordsR\bschedule\"\xc2\x03\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1a.tuvalo.v1.ScheduleRecordsR\bschedule\"\xec\x03\n" +
 	"\x05Proof\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x12:\n" +
 	"\fattestations\x18\x02 \x03(\v2\x16.tuvalo.v1.AttestationR\fattestations\x12E\n" +
@@ -3334,7 +3344,8 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\vlost_anchor\x18\x06 \x01(\v2\x11.tuvalo.v1.AnchorR\n" +
 	"lostAnchor\x12A\n" +
 	"\ranchor_status\x18\x14 \x01(\x0e2\x1c.tuvalo.v1.RoundAnchorStatusR\fanchorStatus\x12)\n" +
-	"\adenials\x18\x15 \x03(\v2\x0f.tuvalo.v1.VoteR\adenials\"c\n" +
+	"\adenials\x18\x15 \x03(\v2\x0f.tuvalo.v1.VoteR\adenials\x12(\n" +
+	"\x10may_have_changed\x18\x16 \x01(\bR\x0emayHaveChanged\"c\n" +
 	"\x10OpenRoundRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06stripe\x18\x02 \x01(\rR\x06stripe\x12!\n" +

@@ -54,6 +54,7 @@ type Rosters interface {
 type Log interface {
 	AddAttestations(context.Context, []bidlog.RoundAttestation) error
 	ReadAttestations(first network.Round, count int) ([][]network.Attestation, error)
+	MayHaveLostProof(round network.Round, threshold int) (bool, error)
 	WatchAttestations() <-chan struct{}
 	GetSalvagedRounds() roundset.Set
 	AdvanceCursors(context.Context, []bidlog.KeyperCursor) error

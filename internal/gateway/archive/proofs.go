@@ -55,6 +55,10 @@ func (a *Archive) readProofs(ctx context.Context, first network.Round, count int
 		if err != nil {
 			return nil, err
 		}
+		mayBeLost, err := a.Log.MayHaveLostProof(batchFirst, threshold)
+		if err != nil {
+			return nil, err
+		}
 		for ; round < end && round <= batchLast; round++ {
 			index, attestations := int(round-batchFirst), make([]network.Attestation, len(stored))
 			for i := range stored {
@@ -63,7 +67,9 @@ func (a *Archive) readProofs(ctx context.Context, first network.Round, count int
 					return nil, fmt.Errorf("the archived attestation of keyper %d is not one of the rounds %d to %d", stored[i].Keyper, batchFirst, batchLast)
 				}
 			}
-			proofs = append(proofs, proof.Proof{Release: batch.Releases[index], Attestations: attestations[:threshold], LaterAttestations: attestations[threshold:]})
+			proofs = append(proofs, proof.Proof{
+				Release: batch.Releases[index], Attestations: attestations[:threshold], LaterAttestations: attestations[threshold:], MayHaveChanged: mayBeLost,
+			})
 		}
 	}
 	return proofs, nil

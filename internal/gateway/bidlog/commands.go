@@ -47,6 +47,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandRaiseRevision:      handleItems((*Machine).applyRaiseRevision),
 	commandMarkFull:           handleItems((*Machine).applyMarkFull),
 	commandInsertAttestations: (*Machine).applyInsertion,
+	commandRecordProofLoss:    handleItems((*Machine).applyRecordProofLoss),
 	commandAttest:             (*Machine).applyAttest,
 	commandAdvance:            handleItems((*Machine).applyAdvance),
 	commandExpire:             handleItems((*Machine).applyExpire),

@@ -88,7 +88,7 @@ func (m *Machine) appendArchive(batch *pebble.Batch, round network.Round, record
 	} else if !isStorable(round) && !isLockKey(round) {
 		return nil
 	}
-	if err := m.store.AppendArchive(round, recordType, data); err != nil {
+	if err := errors.Join(m.saveLossOffset(batch, round), m.store.AppendArchive(round, recordType, data)); err != nil {
 		return err
 	}
 	return m.saveExtent(batch, segment.GetArchiveID(round))

@@ -38,6 +38,11 @@ func (a LockAttestations) ReadAttestations(first network.Round, count int) ([][]
 	return a.log.ReadAttestations(LockKeyOffset+first, count)
 }
 
+// MayHaveLostProof is that of Log.
+func (a LockAttestations) MayHaveLostProof(number network.Round, threshold int) (bool, error) {
+	return a.log.MayHaveLostProof(LockKeyOffset+number, threshold)
+}
+
 // GetSalvagedRounds is that of Log.
 func (a LockAttestations) GetSalvagedRounds() roundset.Set {
 	numbers := a.log.GetSalvagedRounds().Intersect(roundset.New(LockKeyOffset+1, roundset.MaxRound))

@@ -25,6 +25,7 @@ type Machine struct {
 	changedRounds []network.Round
 	window        idWindow
 	retirement    Retirement
+	proofLoss     proofLoss
 
 	ownAppends  ownAppends
 	closeLeads  closeLeads
@@ -59,6 +60,9 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 		return err
 	}
 	if m.retirement, err = readRetirement(state); err != nil {
+		return err
+	}
+	if m.proofLoss, err = readProofLoss(state); err != nil {
 		return err
 	}
 	view, err := ReadView(state)

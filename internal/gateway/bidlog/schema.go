@@ -11,7 +11,7 @@
 //     a replica's configuration. Every command may be applied twice.
 //   - A (trader, bid ID) is stored at most once among the rounds and once in each auction, and a closed round gains no bid.
 //   - A round's bids are deleted only after it has opened; its root stays.
-//   - A round's attestations are only appended to, so its proof never changes.
+//   - A round's attestations are only appended to, so its proof changes only with a loss (proof_losses.go).
 //
 // Keys and values, with big-endian integers of 8 bytes unless stated. Other files describe their own.
 //

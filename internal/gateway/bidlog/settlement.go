@@ -75,7 +75,7 @@ func (m *Machine) applySettle(batch *pebble.Batch, set proof.BidSet) error {
 		return err
 	}
 	progress.SettledThrough = round
-	if err := m.store.FinalizeRound(set); err != nil || bidCount == 0 {
+	if err := errors.Join(m.saveLossOffset(batch, round), m.store.FinalizeRound(set)); err != nil || bidCount == 0 {
 		return err
 	}
 	if round <= progress.LegacyThrough {

@@ -126,11 +126,22 @@ func (r *Rebuilder) PrepareRebuild(
 	// A bid that the lost log has refused as too late must not be admitted now.
 	closing, closeErr := bidlog.EncodeClose(r.Witness.GetClosedRound())
 	fullRounds := bidlog.EncodeFullRounds(grant.ListFullRounds())
-	commands := [][]byte{start, restoration, closing, fullRounds}
+	commands := [][]byte{start}
+	if r.Follower.GetChain().IsDefaultMarket() {
+		commands = append(commands, bidlog.EncodeProofLoss(r.getProofLimits(time.UnixMilli(mark.UnixMillis))))
+	}
+	commands = append(commands, restoration, closing, fullRounds)
 	if r.Witness.HasConsumers() {
 		commands = append(commands, bidlog.EncodeRecoveryConsumer())
 	}
 	return slices.Concat(commands, traderChanges, repaired.attestations), errors.Join(startErr, err, closeErr)
+}
+
+// getProofLimits returns the last round and the last lock that can have been released at now.
+func (r *Rebuilder) getProofLimits(now time.Time) bidlog.ProofLimits {
+	latest, _ := r.Follower.GetTrigger()
+	_, lastLock := r.Locks.GetScheduledRange()
+	return bidlog.ProofLimits{LastRound: max(latest.GetRound(), r.Follower.GetChain().Genesis.GetDueRound(now)), LastLock: lastLock}
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.
@@ -172,6 +183,15 @@ func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
 	defer cancel()
+	if len(lost.Archive) > 0 && r.Group.GetActiveFormat() >= bidlog.ProofLossFormat {
+		now, err := r.GetRegistryTime()
+		if err == nil {
+			err = r.Log.RecordProofLoss(ctx, r.getProofLimits(now))
+		}
+		if err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(r.Log.DiscardRounds(ctx, lost), r.Log.WaitCurrent(ctx)); err != nil {
 		return fmt.Errorf("%w: %w", replicaadmin.ErrOutcomeUnknown, err)
 	}

@@ -157,3 +157,23 @@ func (s *Store) ListGapIndexes(ctx context.Context, round network.Round, recordT
 	})
 	return slices.Compact(indexes), err
 }
+
+// ReadRecordsBeforeGap is ReadArchive for one round, but ends at the segment's first substitute, and at offset.
+func (s *Store) ReadRecordsBeforeGap(ctx context.Context, round network.Round, recordType RecordType, offset uint64) ([][]byte, error) {
+	records, err := s.ReadArchive(ctx, round, 1, recordType)
+	if err != nil {
+		return nil, err
+	}
+	var recordCount int
+	err = s.readSegment(ctx, GetArchiveID(round), func(_ *segmentReader, loaded *table) error {
+		for index, found := range loaded.labels {
+			if found.Type == RecordSubstitute || loaded.ends[index] > offset {
+				break
+			} else if found == (Label{round, recordType}) {
+				recordCount++
+			}
+		}
+		return nil
+	})
+	return records[0][:min(recordCount, len(records[0]))], err
+}

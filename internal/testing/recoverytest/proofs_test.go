@@ -165,3 +165,24 @@ func (r *run) requireProofsAfterDamage(first, last network.Round, expected map[n
 		require.Equal(t, expected, r.fetchAttestations(gateway, first, last), "%s violates held_proof_survives", gateway.Name)
 	}
 }
+
+func TestProofThatARecoveryHasLostIsMarked(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, Threshold: 1, GatewayCount: 1, EpochDuration: time.Hour}), "", 1)
+	fetchMark := func(round network.Round) bool {
+		connection := r.connectTo(r.gateways[0])
+		defer connection.Close()
+		verified, err := connection.GetProof(r.ctx, round)
+		require.NoError(t, err)
+		return verified.Proof.MayHaveChanged
+	}
+	progress, err := r.client.GetProgress(r.ctx)
+	require.NoError(t, err)
+	lost := max(progress.FirstScheduledRound, r.Genesis.GetDueRound(time.Now())+1)
+	require.False(t, fetchMark(lost))
+	r.waitForReport()
+	r.restartNodes(r.gateways, r.wipeDisk)
+	r.recoverGroup(r.gateways, false)
+	require.True(t, fetchMark(lost))
+	require.False(t, fetchMark(r.Genesis.GetDueRound(time.Now())+2))
+}

@@ -19,6 +19,7 @@ func EncodeProof(value proof.Proof) *tuvalov1.Proof {
 		LostAnchor:        EncodeAnchor(value.LostAnchor),
 		AnchorStatus:      EncodeAnchorStatus(value.AnchorStatus),
 		Denials:           Map(value.Denials, EncodeVote),
+		MayHaveChanged:    value.MayHaveChanged,
 	}
 	if value.IncompleteRoot != nil {
 		message.IncompleteRoot = EncodeBidRoot(*value.IncompleteRoot)
@@ -36,6 +37,7 @@ func (r *Reader) ReadProof(message *tuvalov1.Proof) proof.Proof {
 		LostAnchor:        r.ReadAnchor(message.GetLostAnchor()),
 		AnchorStatus:      readAnchorStatus(message.GetAnchorStatus()),
 		Denials:           Map(message.GetDenials(), r.ReadVote),
+		MayHaveChanged:    message.GetMayHaveChanged(),
 	}
 	if message.GetIncompleteRoot() != nil {
 		value.IncompleteRoot = new(r.ReadBidRoot(message.GetIncompleteRoot()))
