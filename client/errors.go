@@ -28,9 +28,10 @@ var (
 	ErrIDConflict  = errors.New("bid ID used for other content")
 	// ErrRateLimited is not retried by the client. The same bid may be submitted again.
 	ErrRateLimited = errors.New("rate limit exceeded")
-	// ErrOverloaded and ErrLowOnSpace are the kinds of ErrRateLimited that are no fault of the trader.
+	// ErrOverloaded, ErrLowOnSpace and ErrSetLost are the kinds of ErrRateLimited that are no fault of the trader.
 	ErrOverloaded     = fmt.Errorf("gateway's %w", ErrRateLimited)
 	ErrLowOnSpace     = fmt.Errorf("storage %w", ErrRateLimited)
+	ErrSetLost        = fmt.Errorf("lost bid set's %w", ErrRateLimited)
 	ErrRoundFull      = errors.New("round full")
 	ErrMarketRetiring = errors.New("market retiring")
 	// ErrRoundShareUsed should not be retried, because retries would use up the trader's reserve for cancellations.
@@ -129,6 +130,8 @@ func newRefusalError(refusal *tuvalov1.Refusal) *RefusalError {
 		reason = ErrOverloaded
 	case tuvalov1.Limit_LIMIT_DISK_SPACE:
 		reason = ErrLowOnSpace
+	case tuvalov1.Limit_LIMIT_SET_LOST:
+		reason = ErrSetLost
 	}
 	return &RefusalError{Reason: reason, Message: refusal.GetMessage(), LastScheduledRound: network.Round(refusal.GetLastScheduledRound())}
 }

@@ -77,6 +77,23 @@ func TestOverloadedGatewayDoesNotRefuseAStoredBid(t *testing.T) {
 	}
 }
 
+func TestRefusalForALostSetIsAKindOfRateLimit(t *testing.T) {
+	t.Parallel()
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
+	sealed := m.sealBid(t)
+	handler := newRefusalHandler(&tuvalov1.Refusal{Reason: tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, Limit: tuvalov1.Limit_LIMIT_SET_LOST})
+	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path != tuvalov1connect.BidServiceSubmitBidsProcedure {
+			return false
+		}
+		handler.ServeHTTP(writer, request)
+		return true
+	}))
+	_, err := m.client.Submit(ctx, sealed)
+	require.ErrorIs(t, err, client.ErrSetLost)
+	require.ErrorIs(t, err, client.ErrRateLimited)
+}
+
 // The first copy may be in the log and not committed yet, or still on its way.
 func TestRefusalByALimitDoesNotDenyAnEarlierCopy(t *testing.T) {
 	t.Parallel()

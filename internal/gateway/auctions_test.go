@@ -2,10 +2,12 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -395,4 +397,38 @@ func TestAuctionIsShownOnlyAsFarAsTheRegistryVouchesForIt(t *testing.T) {
 	wait.Until(t, wait.NewCheck("a decided auction", func() bool { return !isUndecided() }))
 	answerWith(transport.KindAuctionUnfinished, &peerpb.AuctionUnfinished{HeadIndex: 2})
 	require.True(t, isUndecided())
+}
+
+func TestAuctionWhoseSetIsLostTakesBidsAgainAfterItsRestore(t *testing.T) {
+	t.Parallel()
+	n := startAuctionNetwork(t, time.Hour)
+	closingRound := n.getRoundAfter(time.Hour)
+	tender := n.submitCommand(n.newCreate("tender", closingRound, closingRound))
+	first, second := n.sealBid(tender, "first"), n.sealBid(tender, "second")
+	// The log must not bring the bid back, so every gateway applies it before its last flush.
+	for _, member := range n.gateways {
+		require.Equal(t, accepted, n.submitBid(member, tender, first))
+	}
+	devnettest.StopNodes(n.gateways...)
+	var setPath string
+	var setData []byte
+	for _, member := range n.gateways {
+		setPath = requireValue(filepath.Glob(filepath.Join(member.Config.DataDirectory, "history/bids/*-auction-*")))(t)[0]
+		setData = requireValue(os.ReadFile(setPath))(t)
+		require.NoError(t, errors.Join(os.Remove(setPath), os.Remove(filepath.Join(member.Config.DataDirectory, "history/inventory"))))
+		member.Start()
+	}
+	gateway := n.gateways[0]
+	waitForWarning := func(isExpected bool) {
+		wait.Until(t, wait.NewCheck("a change of the warning about the lost set", func() bool {
+			return strings.Contains(strings.Join(gateway.Server.Runtime.GetStatus().GetWarnings(), "; "), "no gateway has a whole copy") == isExpected
+		}))
+	}
+	waitForWarning(true)
+	response := requireValue(callUntilAvailable(n.fixture, newBidClient(gateway).SubmitBids, &tuvalov1.SubmitBidsRequest{Bids: [][]byte{second.Bytes()}}))(t)
+	require.Equal(t, tuvalov1.Limit_LIMIT_SET_LOST, response.GetVerdicts()[0].GetRefusal().GetLimit())
+
+	require.NoError(t, os.WriteFile(setPath, setData, 0o600))
+	waitForWarning(false)
+	require.Equal(t, accepted, n.submitBid(gateway, tender, second))
 }

@@ -11,7 +11,7 @@ which `--discard-lost-rounds` then dropped with the others. That command also pr
 A resent bid was stored and cannot be refused truthfully, so its call fails with an unknown outcome. The command prints the list of rounds only if it has one.
 
 **Options.** Keeping the intact records through a discard would need a command with a new extent, and the set would still be marked. A new refusal reason would be unknown to released clients,
-so the refusal is `RATE_LIMITED` with the limit `DISK_SPACE`: clients treat it as temporary and as no fault of the trader. Its message names the loss, and its metric label is `set_lost`.
+so the refusal is `RATE_LIMITED` with a new limit, `SET_LOST`. Released clients ignore an unknown limit, and treat the refusal as temporary. The first version reused `DISK_SPACE`, which gave programs a false cause.
 
 **Cost.** A lost open set takes no bid until it is restored or discarded. A gateway that has not yet found the damage still acknowledges bids, which the discard's mark covers.
 

@@ -33,6 +33,8 @@ const (
 	// The gateway is overloaded.
 	Limit_LIMIT_GATEWAY_LOAD Limit = 2
 	Limit_LIMIT_DISK_SPACE   Limit = 3
+	// No gateway has a whole copy of the bid's set, until an operator restores or discards it.
+	Limit_LIMIT_SET_LOST Limit = 4
 )
 
 // Enum value maps for Limit.
@@ -42,12 +44,14 @@ var (
 		1: "LIMIT_TRADER",
 		2: "LIMIT_GATEWAY_LOAD",
 		3: "LIMIT_DISK_SPACE",
+		4: "LIMIT_SET_LOST",
 	}
 	Limit_value = map[string]int32{
 		"LIMIT_UNSPECIFIED":  0,
 		"LIMIT_TRADER":       1,
 		"LIMIT_GATEWAY_LOAD": 2,
 		"LIMIT_DISK_SPACE":   3,
+		"LIMIT_SET_LOST":     4,
 	}
 )
 
@@ -3417,12 +3421,13 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"R\n" +
 	"\x17SetCutoffMarginResponse\x12\x1b\n" +
 	"\tmargin_ms\x18\x01 \x01(\rR\bmarginMs\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision*^\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision*r\n" +
 	"\x05Limit\x12\x15\n" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fLIMIT_TRADER\x10\x01\x12\x16\n" +
 	"\x12LIMIT_GATEWAY_LOAD\x10\x02\x12\x14\n" +
-	"\x10LIMIT_DISK_SPACE\x10\x03*\x8b\x06\n" +
+	"\x10LIMIT_DISK_SPACE\x10\x03\x12\x12\n" +
+	"\x0eLIMIT_SET_LOST\x10\x04*\x8b\x06\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_REASON_MALFORMED\x10\x01\x12\x1c\n" +

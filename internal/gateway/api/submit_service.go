@@ -48,7 +48,7 @@ var refusalForms = map[bidlog.Verdict]struct {
 	bidlog.VerdictRateLimited:    {"rate_limited", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_TRADER},
 	bidlog.VerdictOverloaded:     {"overloaded", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_GATEWAY_LOAD},
 	bidlog.VerdictLowOnSpace:     {"low_on_space", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_DISK_SPACE},
-	bidlog.VerdictSetLost:        {"set_lost", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_DISK_SPACE},
+	bidlog.VerdictSetLost:        {"set_lost", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_SET_LOST},
 
 	bidlog.VerdictOvertaken:          {label: "overtaken", reason: tuvalov1.RefusalReason_REFUSAL_REASON_OVERTAKEN},
 	bidlog.VerdictPredecessorMissing: {label: "predecessor_missing", reason: tuvalov1.RefusalReason_REFUSAL_REASON_PREDECESSOR_MISSING},

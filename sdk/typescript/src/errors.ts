@@ -21,7 +21,7 @@ export type RefusalReason =
   | "unspecified";
 
 /** The limit behind a `rate_limited` refusal. */
-export type Limit = "trader" | "gateway_load" | "disk_space";
+export type Limit = "trader" | "gateway_load" | "disk_space" | "set_lost";
 
 /** An explicit refusal. The call that threw it has stored nothing. */
 export class RefusalError extends Error {
