@@ -45,6 +45,7 @@ type AuctionChange struct {
 	Version uint64
 	// OpeningRound is the auction's after the change, or 0 for a cancellation.
 	OpeningRound       network.Round
+	IsHalt             bool
 	SentAt, AnsweredAt Instant
 	// Outcome is acknowledged, refused or unknown.
 	Outcome Outcome
@@ -67,6 +68,8 @@ type AuctionKey struct {
 	Attestations []network.Attestation
 	Keypers      []network.Identity
 	Threshold    int
+	// IsFinal is set if every keyper has had time to attest since the last fault. Attestations then includes the later ones.
+	IsFinal bool
 }
 
 // AuctionOpening is what the exchange has read.
@@ -84,8 +87,10 @@ func CheckAuctions(history, defaultMarket *History, auctions []*Auction) []Viola
 		c.checkAuctionKeys(auction)
 		c.checkAuctionChanges(auction)
 		c.checkAuctionEnd(auction)
+		c.checkSuspensions(auction)
 		if auction.Opening != nil {
 			c.checkAuctionBids(auction)
+			c.checkAuctionMarks(auction)
 		}
 		if auction.EvidenceError != "" {
 			c.report("invalid_auction_evidence", "auction %s: %s", auction.Name, auction.EvidenceError)
@@ -120,6 +125,11 @@ func (c *checker) checkAuctionKeys(auction *Auction) {
 		if len(signers) < max(key.Threshold, len(key.Attestations)) {
 			c.report("invalid_auction_proof", "auction %s at %s: %d of %d attestations are valid, expected all and at least %d",
 				auction.Name, key.Node, len(signers), len(key.Attestations), key.Threshold)
+		}
+		for index, keyper := range key.Keypers {
+			if key.IsFinal && !signers[network.KeyperIndex(index)] && !slices.Contains(c.Absent, keyper) {
+				c.report("missing_auction_attestation", "auction %s: %s has no attestation of keyper %d", auction.Name, key.Node, index)
+			}
 		}
 	}
 }
@@ -193,9 +203,9 @@ func (c *checker) checkAuctionEnd(auction *Auction) {
 		c.report("auction_outside_terms", "auction %s opens at round %d, expected %d to %d", auction.Name, lock.OpeningRound, auction.EarliestRound, auction.LatestRound)
 	default:
 		const duration = ReleaseDeadline + OpeningDeadline
-		due := max(lock.AnsweredAt, c.GetTriggerTime(lock.OpeningRound))
 		measureExcess := func(receivedAt Instant, markets ...*History) time.Duration {
-			return receivedAt.Sub(skipOutages(listOpeningOutages(markets...), due, duration).Add(duration)).Round(time.Millisecond)
+			outages := sortOutages(append(listOpeningOutages(markets...), c.LeaderOutages...))
+			return receivedAt.Sub(skipOutages(outages, c.GetTriggerTime(lock.OpeningRound), duration).Add(duration)).Round(time.Millisecond)
 		}
 		if excess := measureExcess(auction.Opening.ReceivedAt, c.History); excess > 0 {
 			c.report("late_auction_opening", "the bids of auction %s, due at round %d, are %s late", auction.Name, lock.OpeningRound, excess)
@@ -208,13 +218,35 @@ func (c *checker) checkAuctionEnd(auction *Auction) {
 	}
 }
 
+// checkSuspensions checks that no bid is stored that was sent after an acknowledged halt or cancellation, and answered before the next change.
+func (c *checker) checkSuspensions(auction *Auction) {
+	for index, change := range auction.Changes {
+		if change.Outcome != OutcomeAcknowledged || !change.IsHalt && change.OpeningRound > 0 {
+			continue
+		}
+		later := auction.Changes[index+1:]
+		nextIndex := slices.IndexFunc(later, func(other AuctionChange) bool {
+			return other.Version > change.Version && other.Outcome != OutcomeRefused
+		})
+		for _, bid := range auction.Bids {
+			isOpened := auction.Opening != nil && slices.ContainsFunc(auction.Opening.Bids, func(opened OpenedBid) bool { return opened.ID == bid.ID })
+			// A bid without an answer can arrive at any later time.
+			precedesNextChange := nextIndex < 0 || bid.Outcome != OutcomeUnknown && bid.AnsweredAt < later[nextIndex].SentAt
+			if bid.SentAt > change.AnsweredAt && precedesNextChange && (isOpened || bid.Outcome == OutcomeAcknowledged) {
+				c.report("suspended_auction_bid", "auction %s has stored bid %x, which was sent %s after version %d had stopped its bids",
+					auction.Name, bid.ID, bid.SentAt.Sub(change.AnsweredAt), change.Version)
+			}
+		}
+	}
+}
+
 func (c *checker) checkAuctionBids(auction *Auction) {
 	isSame := func(bid Bid, opened OpenedBid) bool {
 		return bid.Trader == opened.Trader && bid.ID == opened.ID && bid.PayloadHash == opened.PayloadHash && !opened.Invalid
 	}
 	for _, bid := range auction.Bids {
 		isOpened := slices.ContainsFunc(auction.Opening.Bids, func(opened OpenedBid) bool { return isSame(bid, opened) })
-		isExcused := len(c.Recoveries) > 0 && slices.Contains(auction.Opening.MarkedRounds, bid.Round)
+		isExcused := slices.Contains(auction.Opening.MarkedRounds, bid.Round) && c.mayHaveLostBid(&bid, auction.Opening.ReceivedAt)
 		if bid.Outcome == OutcomeAcknowledged && !isOpened && !isExcused {
 			c.report("lost_auction_bid", "auction %s lacks the acknowledged bid %x of closing round %d, or its payload", auction.Name, bid.ID, bid.Round)
 		}

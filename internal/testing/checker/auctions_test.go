@@ -82,6 +82,45 @@ func TestEachAuctionCheckFindsItsMutation(t *testing.T) {
 		{"phantom_auction_bid", func(_ *History, opened, _ *Auction) { opened.Opening.Bids[0].ID = opened.Bids[1].ID }},
 		{"invalid_auction_proof", func(_ *History, opened, _ *Auction) { opened.Keys[0].Attestations = opened.Keys[0].Attestations[:2] }},
 		{"invalid_auction_proof", func(_ *History, opened, _ *Auction) { opened.Keys[0].Attestations[3].HeldAtMillis++ }},
+		{"late_auction_opening", func(h *History, opened, _ *Auction) {
+			opened.Views[2].AnsweredAt, opened.Opening.ReceivedAt = h.GetTriggerTime(66), h.GetTriggerTime(67)
+		}},
+		{"", func(h *History, opened, _ *Auction) {
+			h.LeaderOutages, opened.Opening.ReceivedAt = []Outage{{Start: h.GetTriggerTime(49), End: h.GetTriggerTime(62)}}, h.GetTriggerTime(67)
+		}},
+		{"suspended_auction_bid", func(h *History, opened, _ *Auction) {
+			opened.Changes[1].IsHalt, opened.Bids[0].SentAt = true, h.GetTriggerTime(7)
+		}},
+		{"suspended_auction_bid", func(h *History, opened, _ *Auction) {
+			opened.Changes[1].IsHalt, opened.Bids[0].SentAt, opened.Bids[0].Outcome = true, h.GetTriggerTime(7), OutcomeUnknown
+		}},
+		{"suspended_auction_bid", func(h *History, _, cancelled *Auction) {
+			cancelled.Bids = []Bid{{SentAt: h.GetTriggerTime(7), Outcome: OutcomeAcknowledged}}
+		}},
+		{"", func(h *History, opened, _ *Auction) {
+			opened.Changes[1].IsHalt, opened.Bids[0].SentAt = true, h.GetTriggerTime(5)
+		}},
+		{"", func(h *History, opened, _ *Auction) {
+			opened.Changes[1].IsHalt, opened.Changes[2].Outcome = true, OutcomeUnknown
+			opened.Bids[0].SentAt, opened.Bids[0].AnsweredAt = h.GetTriggerTime(7), h.GetTriggerTime(56)
+		}},
+		{"", func(_ *History, opened, _ *Auction) { opened.Keys[0].IsFinal = true }},
+		{"missing_auction_attestation", func(_ *History, opened, _ *Auction) {
+			opened.Keys[0].IsFinal, opened.Keys[0].Attestations = true, opened.Keys[0].Attestations[:3]
+		}},
+		{"", func(h *History, opened, _ *Auction) {
+			h.Recoveries = []Recovery{{StartedAt: h.GetTriggerTime(20), LeaderAt: h.GetTriggerTime(21)}}
+			opened.Opening = &AuctionOpening{ReceivedAt: h.GetTriggerTime(61), MarkedRounds: []network.Round{50}}
+		}},
+		{"lost_auction_bid", func(h *History, opened, _ *Auction) {
+			h.Recoveries, opened.Bids[0].AnsweredAt = []Recovery{{StartedAt: h.GetTriggerTime(20), LeaderAt: h.GetTriggerTime(21)}}, h.GetTriggerTime(22)
+			opened.Opening = &AuctionOpening{ReceivedAt: h.GetTriggerTime(61), MarkedRounds: []network.Round{50}}
+		}},
+		{"unnecessary_auction_mark", func(h *History, opened, _ *Auction) {
+			h.Recoveries, opened.Opening.MarkedRounds = []Recovery{{StartedAt: h.GetTriggerTime(20), LeaderAt: h.GetTriggerTime(21)}}, []network.Round{50}
+			h.Bids = nil
+			opened.Bids[0].SentAt, opened.Bids[1].SentAt = h.GetTriggerTime(22), h.GetTriggerTime(22)
+		}},
 		{"invalid_auction_evidence", func(_ *History, _, cancelled *Auction) { cancelled.EvidenceError = "invalid signature" }},
 	} {
 		history := createHistory(log.Network)

@@ -23,9 +23,9 @@
 // The promises about auctions, in their order, have these checks in CheckAuctions:
 //
 //	early_auction_key, invalid_auction_key
-//	lost_auction_change, cancelled_auction_opened, refused_change_applied
+//	lost_auction_change, cancelled_auction_opened, refused_change_applied, suspended_auction_bid
 //	missing_auction_opening, late_auction_opening, late_auction_change, auction_outside_terms, lost_auction_bid, phantom_auction_bid
-//	invalid_auction_proof, late_auction_proof, invalid_auction_evidence
+//	invalid_auction_proof, missing_auction_attestation, late_auction_proof, invalid_auction_evidence, unnecessary_auction_mark
 //
 // A Recovery excuses only this: a round may lose what was acknowledged before it, and its anchor, if a gateway
 // signs the round as marked; a proof that no survivor held may change; and promise 8 waits for the first leader.
@@ -66,6 +66,8 @@ type History struct {
 	Outages []Outage
 	// GatewayOutages lists when no majority of the gateways was up and connected, which suspends only promise 8.
 	GatewayOutages []Outage
+	// LeaderOutages lists when the registry had no leader, which suspends only the deadline of an auction.
+	LeaderOutages []Outage
 	// Recoveries are those of this market, in order of time. Gateways may sign their marks.
 	Recoveries []Recovery
 	Gateways   []network.Identity

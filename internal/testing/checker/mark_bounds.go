@@ -35,6 +35,19 @@ func (c *checker) checkMarkBounds() {
 	}
 }
 
+// checkAuctionMarks allows a mark only on a closing round that a recovery may mark as a round, or that a bid may have reserved before one.
+func (c *checker) checkAuctionMarks(auction *Auction) {
+	for _, round := range auction.Opening.MarkedRounds {
+		if !slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool {
+			return c.newMarkFilter(recovery)(round) || slices.ContainsFunc(auction.Bids, func(bid Bid) bool {
+				return bid.Round == round && bid.SentAt < max(recovery.StartedAt, recovery.LeaderAt)
+			})
+		}) {
+			c.report("unnecessary_auction_mark", "closing round %d of auction %s is marked, although no recovery can have lost a bid of it", round, auction.Name)
+		}
+	}
+}
+
 // newMarkFilter returns a function that reports whether recovery may mark a round.
 func (c *checker) newMarkFilter(recovery Recovery) func(network.Round) bool {
 	var earliest Instant

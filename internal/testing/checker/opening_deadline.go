@@ -48,6 +48,10 @@ func listOpeningOutages(markets ...*History) (outages []Outage) {
 	for _, market := range markets {
 		outages = slices.Concat(outages, market.Outages, market.GatewayOutages, market.listRecoveryOutages())
 	}
+	return sortOutages(outages)
+}
+
+func sortOutages(outages []Outage) []Outage {
 	slices.SortFunc(outages, func(first, second Outage) int { return cmp.Compare(first.Start, second.Start) })
 	return outages
 }

@@ -35,6 +35,8 @@ const (
 	lastAuctionOffset  = 30 * time.Second
 	auctionCallTimeout = 8 * time.Second
 	auctionViewDelay   = 1500 * time.Millisecond
+	// attestationTimeout is how long after the healing and the opening every keyper has to attest.
+	attestationTimeout = 30 * time.Second
 )
 
 // commandRefusals are the errors after which a command has changed nothing.
@@ -53,18 +55,25 @@ type auctionRun struct {
 // runAuctions starts the seed's auctions, which are judged once all have ended.
 func (s *simulation) runAuctions(random *rand.Rand) {
 	var runs sync.WaitGroup
+	var started []*auctionRun
 	for index := range random.IntN(maxAuctionCount + 1) {
 		run := &auctionRun{
 			simulation: s, gateways: drawElement(random, s.cluster.markets...), random: rand.New(rand.NewPCG(random.Uint64(), 0)),
 			record: &checker.Auction{Name: fmt.Sprint("auction-", index)},
 		}
-		run.gateways.auctions = append(run.gateways.auctions, run.record)
+		run.gateways.auctions, started = append(run.gateways.auctions, run.record), append(started, run)
 		runs.Go(func() {
 			time.Sleep(time.Duration(run.random.Int64N(int64(lastAuctionOffset))))
 			s.requireProgress(s.useMarket(run.gateways, run.play))
 		})
 	}
-	s.finalChecks = append(s.finalChecks, func() error { runs.Wait(); return nil })
+	s.finalChecks = append(s.finalChecks, func() (err error) {
+		runs.Wait()
+		for _, run := range started {
+			err = errors.Join(err, run.recordFinalKey())
+		}
+		return err
+	})
 }
 
 // checkAuctions completes the histories again, because an auction can outlast the load.
@@ -88,6 +97,10 @@ func (r *auctionRun) play(ctx context.Context, connection *client.Client, exchan
 	options := client.AuctionOptions{ClosingRound: r.drawRoundAfter(now, 4*time.Second, 20*time.Second), IsCancellable: r.random.IntN(4) > 0}
 	options.OpeningRound = max(options.ClosingRound, r.drawRoundAfter(now, 14*time.Second, 25*time.Second))
 	options.LatestRound = r.drawRoundAfter(options.OpeningRound, 10*time.Second, 20*time.Second)
+	// With the default terms, an auction is locked before its close.
+	if r.random.IntN(3) == 0 {
+		options.ClosingRound, options.LatestRound = options.OpeningRound, r.drawRoundAfter(options.OpeningRound, time.Second, 3*time.Second)
+	}
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	watchContext, stopWatchers := context.WithCancel(ctx)
@@ -129,7 +142,7 @@ func (r *auctionRun) sendCommand(ctx context.Context, action string, version uin
 	_ = retryUntilDone(ctx, func() (err error) { // finishAuction reports a network that makes no progress.
 		ctx, cancel := context.WithTimeout(ctx, auctionCallTimeout)
 		defer cancel()
-		change := checker.AuctionChange{Version: version, SentAt: checker.Now()}
+		change := checker.AuctionChange{Version: version, IsHalt: action == "halt", SentAt: checker.Now()}
 		changed, err = send(ctx)
 		r.printEvent("exchange: %s of %s returns %.150q", action, r.record.Name, fmt.Sprint(err))
 		switch change.AnsweredAt = checker.Now(); {
@@ -180,17 +193,25 @@ func (r *auctionRun) changeAuction(ctx context.Context, current *client.Auction)
 // submitBids repeats the enrolment after a refusal, since a recovery may lose it.
 func (r *auctionRun) submitBids(ctx context.Context, target *client.Auction) {
 	_, trader, _ := ed25519.GenerateKey(nil) // It never fails.
+	closingRound := target.GetClosingRound()
 	for isEnrolled := false; wakeup.Sleep(ctx, rand.N(2*time.Second)); {
 		isEnrolled = isEnrolled || r.exchange.EnrollTraders(ctx, client.Trader{Identity: network.GetIdentity(trader)}) == nil
 		payload := fmt.Append(nil, r.record.Name, len(r.record.Bids))
-		sealed, err := target.Seal(ctx, trader, payload)
+		// The SDK refuses a halted or cancelled auction itself, but the gateways must do so too.
+		if found, err := target.FindClosingRound(ctx); err == nil {
+			closingRound = found
+		}
+		sealed, err := target.SealToRound(ctx, trader, closingRound, payload)
 		if err != nil {
 			continue
 		}
 		index := len(r.record.Bids)
-		r.record.Bids = append(r.record.Bids, checker.Bid{Trader: sealed.Trader, ID: sealed.ID, Round: sealed.Round, PayloadHash: sha256.Sum256(payload)})
+		r.record.Bids = append(r.record.Bids, checker.Bid{
+			Trader: sealed.Trader, ID: sealed.ID, Round: sealed.Round, PayloadHash: sha256.Sum256(payload), SentAt: checker.Now(),
+		})
 		submitContext, cancel := context.WithTimeout(ctx, auctionCallTimeout)
 		_, err = r.connection.Submit(submitContext, sealed)
+		r.record.Bids[index].AnsweredAt = checker.Now()
 		if cancel(); err == nil {
 			r.record.Bids[index].Outcome = checker.OutcomeAcknowledged
 		} else if !errors.As(err, new(*client.UnknownOutcomeError)) {
@@ -274,6 +295,34 @@ func (r *auctionRun) recordKey(ctx context.Context, locked *client.Auction) erro
 		Node: "the SDK", ReceivedAt: checker.Now(), Release: proven.Proof.Release, Attestations: proven.Proof.Attestations, Threshold: committee.Threshold,
 		Keypers: convert.Map(committee.Keypers, func(keyper network.Member) network.Identity { return keyper.Identity }),
 	})
+	return nil
+}
+
+// recordFinalKey asks each gateway in turn for all attestations, until one has every keyper's.
+func (r *auctionRun) recordFinalKey() (err error) {
+	if len(r.record.Keys) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), attestationTimeout)
+	defer cancel()
+	direct, final := &http.Client{Transport: &http.Transport{DialContext: r.cluster.clientHost.DialContext}}, r.record.Keys[0]
+	request := &tuvalov1.GetAuctionProofRequest{LockNumber: uint64(final.Release.Round)}
+	for !final.IsFinal || len(final.Attestations) < len(final.Keypers) {
+		if !wakeup.Sleep(ctx, pollInterval) {
+			break
+		}
+		gateway := drawElement(r.random, r.gateways.rosters[len(r.gateways.rosters)-1]...)
+		var response *connect.Response[tuvalov1.GetAuctionProofResponse]
+		if response, err = tuvalov1connect.NewAuctionProofServiceClient(direct, gateway.URL).GetAuctionProof(ctx, connect.NewRequest(request)); err == nil {
+			read := new(convert.Reader).ReadProof(response.Msg.GetProof())
+			final.Node, final.ReceivedAt, final.IsFinal = gateway.Name, checker.Now(), true
+			final.Attestations = slices.Concat(read.Attestations, read.LaterAttestations)
+		}
+	}
+	if !final.IsFinal {
+		return fmt.Errorf("get the final proof of %s: %w", r.record.Name, err)
+	}
+	r.record.Keys = append(r.record.Keys, final)
 	return nil
 }
 

@@ -115,7 +115,7 @@ func (s *simulation) completeHistory(history *checker.History) {
 	}
 	gateways := s.cluster.findMarket(history.Market)
 	history.Outages, history.GatewayOutages, history.FullDisks = s.outages.network, s.outages.gateways[gateways.name], s.outages.fullDisks[gateways.name]
-	history.Bids = append(history.Bids, gateways.operatorBids...)
+	history.LeaderOutages, history.Bids = s.outages.leader, append(history.Bids, gateways.operatorBids...)
 	history.Recoveries, history.Gateways = gateways.listRecoveries(), nil
 	history.NonVoters = nil
 	history.RegistryLostAt, history.KeyperAbsences = s.cluster.registry.restartedWithoutDataAt, map[network.Identity][]checker.Outage{}

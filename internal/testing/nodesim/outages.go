@@ -11,7 +11,7 @@ import (
 
 // outageLog records when the conditions of promises 3 and 8 did not hold. The maps are keyed by the group's name.
 type outageLog struct {
-	network             []checker.Outage
+	network, leader     []checker.Outage
 	gateways, fullDisks map[string][]checker.Outage
 	// lastScheduledRound is the highest that any keyper has reported.
 	lastScheduledRound network.Round
@@ -30,6 +30,9 @@ func (s *simulation) updateOutages() {
 	log.network = update("outage of the releases", log.network, isOutage, checker.Outage{
 		Start: now, BelowThreshold: keypers.countQuorums((*machine).isRunning) == 0, WithoutRegistry: registry.countQuorums((*machine).isRunning) == 0,
 	})
+	// After the healing, a missing leader excuses nothing.
+	lacksLeader := time.Now().Before(s.healsAt) && len(registry.listMembers().filter((*machine).isLeader).filter((*machine).isUsable)) == 0
+	log.leader = scenario.UpdateOutages(log.leader, lacksLeader, checker.Outage{Start: now})
 	for _, keyper := range keypers.listMembers() {
 		keyper.absences = scenario.UpdateOutages(keyper.absences, !keyper.isUsable(), checker.Outage{Start: now})
 	}
