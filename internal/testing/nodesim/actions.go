@@ -36,6 +36,7 @@ var actions = []action{
 	{name: "slow link", weight: 2, run: (*simulation).slowLinks},
 	{name: "lossy link", weight: 2, run: (*simulation).dropPackets},
 	{name: "dropped connections", weight: 2, run: (*simulation).dropConnections},
+	{name: "lying keypers", weight: 3, run: (*simulation).corruptAnswers},
 	{name: "slow disk", weight: 2, run: (*simulation).slowDisks},
 	{name: "full disk", weight: 2, run: (*simulation).fillDisks},
 	{name: "damage", weight: 3, run: (*simulation).damageMinority, losesData: true},

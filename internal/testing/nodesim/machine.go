@@ -56,6 +56,8 @@ type machine struct {
 	// absences lists when a keyper could not attest, or attested what it has lost since.
 	absences        []checker.Outage
 	damagedSegments []string
+	// lie is nil while a keyper answers correctly.
+	lie *lie
 	// readFaultCount counts the faults that have made blocks unreadable.
 	readFaultCount int
 	// hasLostData is set until a node with an empty, old or damaged disk has caught up. isWiped is that for an empty disk.
@@ -138,7 +140,11 @@ func (m *machine) runServer(ctx context.Context, config node.Config, running *pr
 	return node.Run(ctx, m.Role, config, env, func(runtime *node.Runtime) error {
 		running.metrics, _ = runtime.Metrics.(prometheus.Gatherer)
 		defer func() { m.startedAt = time.Now() }()
-		return cli.NodeSetups[m.Role](runtime)
+		err := cli.NodeSetups[m.Role](runtime)
+		if err == nil && m.Role == network.RoleKeyper {
+			m.wrapAnswers(runtime)
+		}
+		return err
 	})
 }
 
