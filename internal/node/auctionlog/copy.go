@@ -1,6 +1,7 @@
 package auctionlog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -138,14 +139,16 @@ func (c *Copy) applyRecord(record *auction.Certificate) error {
 // Append verifies, applies and syncs consecutive final records. It skips those that the copy has.
 // After an error, the records before the failed one are applied and synced.
 func (c *Copy) Append(ctx context.Context, records ...*auction.Certificate) error {
+	return cmp.Or(c.applyRecords(ctx, records), c.Sync())
+}
+
+// applyRecords is Append without the sync.
+func (c *Copy) applyRecords(ctx context.Context, records []*auction.Certificate) error {
 	err := c.Replay(ctx)
 	for i := 0; err == nil && i < len(records); i++ {
 		if err = c.appendRecord(records[i]); err == nil {
 			err = c.Replay(ctx)
 		}
-	}
-	if syncErr := c.Sync(); err == nil {
-		return syncErr
 	}
 	return err
 }

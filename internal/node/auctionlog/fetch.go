@@ -59,6 +59,17 @@ func startFetcher(host node.Host, local *Copy, follower Follower) *fetcher {
 		return nil
 	})
 	host.Go("auction records", f.run)
+	// A node with a full or stalled disk still needs every record, to countersign and to admit bids.
+	unsynced := local.Subscribe()
+	host.Go("auction record syncs", func(ctx context.Context) error {
+		for isRunning := true; isRunning; {
+			isRunning = wakeup.Wait(ctx, unsynced, announceInterval)
+			if err := local.Sync(); err != nil {
+				host.Log.Debug("the auction records are not synced yet", "error", err)
+			}
+		}
+		return nil
+	})
 	return f
 }
 
@@ -146,7 +157,7 @@ func (f *fetcher) appendBatch(ctx context.Context, encoded []byte) (hasRosters b
 		}
 		hasRosters = hasRosters && records[i].RegistryVersion <= f.follower.GetChain().GetLatestRoster().Version
 	}
-	return hasRosters, f.local.Append(ctx, records...)
+	return hasRosters, f.local.applyRecords(ctx, records)
 }
 
 func (f *fetcher) serveFetch(_ context.Context, _ network.Identity, request []byte) ([]byte, error) {

@@ -115,6 +115,7 @@ type sharedQuery[T any] struct {
 	err   error
 }
 
+// fetch requires that run has a timeout of its own. A query outlasts the caller that starts it, whose deadline would otherwise fail the others.
 func (b *queryBatcher[T]) fetch(ctx context.Context, run func(context.Context) (T, error)) (zero T, _ error) {
 	b.mutex.Lock()
 	if b.next == nil {
@@ -129,18 +130,18 @@ func (b *queryBatcher[T]) fetch(ctx context.Context, run func(context.Context) (
 		}
 		b.mutex.Lock()
 	}
-	isOwner := query == b.next
-	if isOwner {
+	if query == b.next {
 		b.running, b.next = query, nil
+		go func() {
+			query.value, query.err = run(context.WithoutCancel(ctx))
+			b.mutex.Lock()
+			b.running = nil
+			b.mutex.Unlock()
+			close(query.done)
+		}()
 	}
 	b.mutex.Unlock()
-	if isOwner {
-		query.value, query.err = run(ctx)
-		b.mutex.Lock()
-		b.running = nil
-		b.mutex.Unlock()
-		close(query.done)
-	} else if err := query.wait(ctx); err != nil {
+	if err := query.wait(ctx); err != nil {
 		return zero, err
 	}
 	return query.value, query.err

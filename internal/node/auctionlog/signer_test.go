@@ -3,6 +3,7 @@ package auctionlog
 import (
 	"context"
 	"log/slog"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -28,6 +30,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -294,4 +297,47 @@ func TestKeyperEnforcesResumptionsOnceEveryRegistryNodeIsUpgraded(t *testing.T) 
 	other.source.ChangeRoster(3, other.source.Keypers, append(other.source.Registries, other.source.NewNode(network.RoleRegistry, 9)), other.source.Gateways)
 	unsure := newUpgradeWatcher(&Log{host: n.nodes[0].log.host, follower: other})
 	require.EqualValues(t, uint64(math.MaxUint64), unsure.getLastLenientRound())
+}
+
+func TestReadOutlastsTheCallerThatStartedItsQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batcher readIndexBatcher
+		runQuery := func(ctx context.Context) (uint64, error) {
+			wakeup.Sleep(ctx, time.Second)
+			return 1, ctx.Err()
+		}
+		// All later callers share the second query, and any of them may start it.
+		var reads sync.WaitGroup
+		for _, timeout := range []time.Duration{time.Minute, 1500 * time.Millisecond, time.Minute, 1500 * time.Millisecond} {
+			reads.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				_, err := batcher.fetch(ctx, runQuery)
+				assert.Equal(t, timeout == time.Minute, err == nil, "the read with timeout %s returned %v", timeout, err)
+			})
+			synctest.Wait()
+		}
+		reads.Wait()
+	})
+}
+
+func TestStalledDiskDelaysNoFetchedRecord(t *testing.T) {
+	n := startNetwork(t)
+	stalled, source := n.nodes[leaderIndex+1], n.nodes[leaderIndex]
+	hasAllRecords := wait.NewCheck("the records are fetched", func() bool { return stalled.log.GetIndex() == source.log.GetIndex() })
+	wait.Until(t, hasAllRecords)
+	resumed := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume()
+	stalled.disk.SetHook(func(errorfs.Op) error { <-resumed; return nil })
+	for index := range 3 {
+		n.source.CommitCommands(50, n.source.NewCreate(fmt.Sprint("stalled-", index), 200, 200))
+		require.NoError(t, source.log.Append(t.Context(), n.source.Records...))
+		wait.Until(t, hasAllRecords)
+	}
+	resume()
+	wait.Until(t, wait.NewCheck("the records are synced", func() (isSynced bool) {
+		stalled.log.View(func(*auction.State) { isSynced = stalled.log.syncedIndex == source.log.GetIndex() })
+		return isSynced
+	}))
 }
