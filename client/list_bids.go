@@ -185,7 +185,8 @@ func (c *Client) verifyBidPage(ctx context.Context, gateway *endpoint, request *
 	var verifier proof.ReceiptVerifier
 	auctionIndexes := response.GetAuctionReceiptIndexes()
 	for index, message := range response.GetReceipts() {
-		scope, err := c.selectRounds(), error(nil)
+		var err error
+		scope := c.selectRounds()
 		if len(auctionIndexes) > 0 && int(auctionIndexes[0]) == index {
 			if scope, err = c.fetchAuctionScope(ctx, message.GetEpoch()); err != nil {
 				return bidPage{}, err

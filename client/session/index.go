@@ -186,3 +186,26 @@ func (x *index) summarizeRecords(through network.Round) (summaries []record) {
 	})
 	return summaries
 }
+
+// getRecentSize returns the encoded size of the recent entries.
+func (x *index) getRecentSize() (size int) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, recent := range x.recent {
+		if size += recordHeaderSize + len(recent.sealed); recent.failure != nil {
+			size += len(recent.failure.message)
+		}
+	}
+	return size
+}
+
+// copyRecentEntries returns them in the journal's order, after one without a key that has lastNextRound.
+func (x *index) copyRecentEntries() []entry {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	copies := []entry{{record{round: x.lastNextRound, isNextRound: true}, x.lastNextRound}}
+	for _, recent := range x.recent {
+		copies = append(copies, *recent)
+	}
+	return copies
+}

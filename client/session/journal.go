@@ -34,7 +34,7 @@ const (
 	compactionSize = 32 << 20
 	// minCompactionGrowth keeps each compaction large, because every commit is padded to a page.
 	minCompactionGrowth = 4 << 20
-	// maxRecentSize bounds recent/, and with it the memory, while its rounds are open.
+	// maxRecentSize bounds the records of open rounds, and with them the memory.
 	maxRecentSize = 1 << 30
 	// maxCommitSize ends a group, so that the first bids of a burst do not wait for the sync of all.
 	maxCommitSize = 1 << 20
@@ -50,6 +50,8 @@ const (
 	distantStream framelog.Stream = iota
 	nearStream
 	streamCount
+	// copyStream has the open records of files that mostly held past ones or padding.
+	copyStream = streamCount
 )
 
 // journal makes records durable, with one fsync for all that arrive during the previous one. It is safe for concurrent use.
@@ -63,6 +65,8 @@ type journal struct {
 	// These belong to the compactions. compactedSize is that of recent/ after the last one.
 	summaryCount  uint64
 	compactedSize int
+	// commitMutex makes a commit to recent/ and its entry in the manifest one step.
+	commitMutex sync.Mutex
 
 	mutex sync.Mutex
 	// groups await their commits, oldest first.
@@ -203,9 +207,15 @@ func (j *journal) openLog(subdirectory string, visit func(plaintext []byte) erro
 	return framelog.Open(j.directory, subdirectory, func(framelog.Stream, []byte) error { return nil })
 }
 
-// commitFrame commits plaintext, and records it in the manifest. The directory keeps any failure. Each log has one caller at a time.
+// commitFrame commits plaintext, and records it in the manifest. The directory keeps any failure.
 func (j *journal) commitFrame(log *framelog.Log, stream framelog.Stream, lastRound network.Round, plaintext []byte) error {
-	if err := j.directory.RecordFailure(log.Commit(stream, lastRound, encryptCommit(j.trader, plaintext))); err != nil {
+	commit := encryptCommit(j.trader, plaintext)
+	if log == j.recent {
+		// Only the compaction commits to the others, and it must not delay a bid.
+		j.commitMutex.Lock()
+		defer j.commitMutex.Unlock()
+	}
+	if err := j.directory.RecordFailure(log.Commit(stream, lastRound, commit)); err != nil {
 		return err
 	}
 	return j.recordCommit(log.GetLatestSize())
@@ -260,9 +270,6 @@ func (j *journal) commitGroups() {
 	j.groups = nil
 	j.mutex.Unlock()
 	for _, group := range groups {
-		if j.recent.GetSize() > maxRecentSize {
-			_ = j.directory.RecordFailure(fmt.Errorf("the bids of open rounds exceed %d MiB", maxRecentSize>>20)) // Commit returns it.
-		}
 		for index, stream := range group.streams {
 			if len(stream.records) > 0 && j.commitFrame(j.recent, framelog.Stream(index), stream.keptThrough, stream.records) != nil {
 				group.err = j.getFailure()
@@ -298,5 +305,35 @@ func (j *journal) compact(through network.Round) error {
 		return err
 	}
 	forgottenCount := j.summaryCount - min(j.summaryCount, uint64(j.index.retainedCount))
-	return errors.Join(j.recent.PruneAfter(through, j.forgetFiles), j.retained.PruneAfter(network.Round(forgottenCount), j.forgetFiles))
+	if err := errors.Join(j.recent.PruneAfter(through, j.forgetFiles), j.retained.PruneAfter(network.Round(forgottenCount), j.forgetFiles)); err != nil {
+		return err
+	}
+	switch openSize := j.index.getRecentSize(); {
+	case openSize > maxRecentSize:
+		_ = j.directory.RecordFailure(fmt.Errorf("the bids of open rounds exceed %d MiB", maxRecentSize>>20)) // The next commit returns it.
+	case j.recent.GetSize() > 2*openSize+compactionSize:
+		return j.copyOpenRecords(through)
+	}
+	return nil
+}
+
+// copyOpenRecords replaces the files of recent/ by dense ones, because one distant bid keeps its whole file. It follows a compaction up to through.
+func (j *journal) copyOpenRecords(through network.Round) error {
+	j.commitMutex.Lock()
+	markObsolete := j.recent.RetireFiles()
+	j.commitMutex.Unlock()
+	// A record is in the index before it is in a file, so the copies include all that the retired files have to keep.
+	copies := j.index.copyRecentEntries()
+	var data []byte
+	var keptThrough network.Round
+	for index, copied := range copies {
+		if data, keptThrough = copied.appendTo(data), max(keptThrough, copied.keptThrough); len(data) >= maxCommitSize || index == len(copies)-1 {
+			if j.commitFrame(j.recent, copyStream, keptThrough, data) != nil {
+				return j.getFailure()
+			}
+			data, keptThrough = data[:0], 0
+		}
+	}
+	markObsolete()
+	return j.recent.PruneAfter(through, j.forgetFiles)
 }

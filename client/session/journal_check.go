@@ -51,7 +51,7 @@ func (s *Session) checkJournal(ctx context.Context) error {
 	}
 	check.mutex.Lock()
 	defer check.mutex.Unlock()
-	if check.isUnchecked && s.journal.manifest.saveChange(func(state *manifestState) { state.UncheckedNumber = nil }) != nil {
+	if check.isUnchecked && s.journal.saveChange(func(state *manifestState) { state.UncheckedNumber = nil }) != nil {
 		return s.journal.getFailure()
 	}
 	check.hasPassed.Store(true)
@@ -64,6 +64,6 @@ func (j *journal) markUnchecked() {
 	defer j.check.mutex.Unlock()
 	if !j.check.isUnchecked && !j.check.hasPassed.Load() {
 		j.check.isUnchecked = true
-		_ = j.manifest.saveChange(func(state *manifestState) { state.UncheckedNumber = &j.check.lastNumber }) // The record's commit fails too.
+		_ = j.saveChange(func(state *manifestState) { state.UncheckedNumber = &j.check.lastNumber }) // The record's commit fails too.
 	}
 }

@@ -17,6 +17,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+const MaxActiveLookups = maxActiveLookups
+
 // SaveUnsentBid journals a bid with an empty payload, like a process that crashes before it sends the bid.
 func (s *Session) SaveUnsentBid(t *testing.T, clientID string, round network.Round) bid.ID {
 	sealed, err := s.client.Seal(t.Context(), s.trader, round, nil)
@@ -130,6 +132,32 @@ func TestJournalKeepsTheLatestAndTheOpenBidsWithinItsBound(t *testing.T) {
 	for usedNumber := 1; usedNumber <= number+bidsPerRound; usedNumber++ {
 		known, _, err := j.index.startCall(newTestRecord(usedNumber, 0), Bid{ClientID: strconv.Itoa(usedNumber)}, nil)
 		require.Equal(t, usedNumber <= number, known != nil || errors.Is(err, ErrAnswerEvicted), "client ID %d", usedNumber)
+	}
+}
+
+func TestDistantBidsKeepNoPastOnesOnTheDisk(t *testing.T) {
+	n, fileSystem := networktest.New(t, networktest.Options{}), vfs.NewCrashableMem()
+	j, err := openTestJournal(n, fileSystem, 10)
+	require.NoError(t, err)
+	var distant []record
+	lastRound := n.Chain.Genesis.GetMaxRound()
+	for step := range 48 {
+		round := lastRound - 100 + network.Round(step)
+		records := []record{newTestRecord(100*step+1, lastRound)}
+		for index := range 64 {
+			records = append(records, newTestRecord(100*step+index+2, round))
+			records[index+1].sealed = make([]byte, 16<<10)
+		}
+		require.NoError(t, commitRecords(j, records[1:33]...))
+		require.NoError(t, commitRecords(j, append(records[33:], records[0])...))
+		require.NoError(t, j.compact(round))
+		require.Less(t, j.recent.GetSize(), compactionSize+minCompactionGrowth)
+		distant = append(distant, records[0])
+	}
+	j, err = openTestJournal(n, fileSystem.CrashClone(vfs.CrashCloneCfg{}), 10)
+	require.NoError(t, err)
+	for _, expected := range distant {
+		require.Equal(t, expected, j.index.entries[expected.key].record)
 	}
 }
 

@@ -185,7 +185,7 @@ func (s *Session) Close() error {
 }
 
 // Submit adds request to the session's order, and returns without waiting for its answer. It waits only while MaxPendingBids
-// are unanswered. ctx bounds the whole submission, so keep it alive until the answer.
+// are unanswered, or for a repeated bid while 256 are being looked up. ctx bounds the whole submission, so keep it alive until the answer.
 // A refused bid does not affect the later ones. If a bid with the same client ID is pending, the result is that one's.
 func (s *Session) Submit(ctx context.Context, request Bid) *Pending {
 	pending := &Pending{done: make(chan struct{})}

@@ -78,7 +78,7 @@ func (r *trader) buildArguments(arguments ...string) []string {
 
 func (r *trader) listBidIDs() (ids []bid.ID) {
 	var output bytes.Buffer
-	require.NoError(r.t, devnettest.RunCommandInProcess(r.ctx, "", &output, r.buildArguments("bid", "list", "--from", "1", "--json")...))
+	require.NoError(r.t, devnettest.RunCommandInProcess(r.ctx, "", &output, r.buildArguments("bid", "list", "--from", "2000-01-01T00:00:00Z", "--json")...))
 	for line := range bytes.Lines(output.Bytes()) {
 		var receipt proof.Receipt
 		require.NoError(r.t, json.Unmarshal(line, &receipt))
@@ -103,6 +103,7 @@ func TestSession(t *testing.T) {
 		{"FollowsARaisedCutoffMargin", 1000, testRaisedMargin},
 		{"LetsASlowSealDelayOnlyItsOwnRound", 1000, testSlowSeal},
 		{"AnswersWhileItsJournalStalls", 1000, testStalledJournal},
+		{"AdmitsARepeatedBidOnlyWithAFreeLookup", 100_000, testReplayAdmission},
 		{"KeepsTheOrderAroundRefusals", 50, testRefusals},
 		{"ListsTheBidsOfAuctions", 1000, testAuctionList},
 		{"FollowsClosedRounds", 1000, testFollow},
@@ -241,13 +242,14 @@ func testOwnTimeouts(t *testing.T, r *trader) {
 func testRaisedMargin(t *testing.T, r *trader) {
 	const margin = time.Second
 	connection, _ := devnettest.Connect(t, r.cluster)
-	stale, err := connection.FindNextRound(r.ctx, 0)
+	_, err := connection.FindNextRound(r.ctx, 0)
 	require.NoError(t, err)
 	previous, err := r.GetCutoffMargin(r.ctx)
 	require.NoError(t, err)
 	require.NoError(t, r.exchange.SetCutoffMargin(r.ctx, margin))
 	defer func() { require.NoError(t, r.exchange.SetCutoffMargin(r.ctx, previous)) }()
 	for err == nil || !strings.Contains(err.Error(), "closed") {
+		var stale network.Round
 		stale, err = connection.FindNextRound(r.ctx, 0)
 		require.NoError(t, err)
 		var sealed *bid.Sealed
@@ -297,6 +299,33 @@ func testSlowSeal(t *testing.T, r *trader) {
 	bids.Submit(r.ctx, session.Bid{ClientID: "cached", Round: session.SelectRound(r.distantRound)})
 	wait.Until(t, wait.NewCheck("the record of the later bid", func() bool { return bids.HasRecord("cached") }))
 	require.False(t, bids.HasRecord("needs the schedule"))
+}
+
+func testReplayAdmission(t *testing.T, r *trader) {
+	var gate sync.RWMutex
+	bids := r.openSession(r.connectThroughGate(&gate))
+	submitBids := func(ctx context.Context, first, last int) (answers []*session.Pending) {
+		for number := first; number <= last; number++ {
+			answers = append(answers, bids.Submit(ctx, session.Bid{ClientID: strconv.Itoa(number), Round: session.SelectRound(r.distantRound)}))
+		}
+		return answers
+	}
+	requireReceipts := func(answers []*session.Pending) {
+		for _, answer := range answers {
+			_, err := answer.Wait()
+			require.NoError(t, err)
+		}
+	}
+	requireReceipts(submitBids(r.ctx, 0, session.MaxActiveLookups))
+	gate.Lock()
+	admitted := submitBids(r.ctx, 1, session.MaxActiveLookups)
+	ctx, cancel := context.WithTimeout(r.ctx, 100*time.Millisecond)
+	defer cancel()
+	submitBids(ctx, 0, 0)
+	waitErr := ctx.Err()
+	gate.Unlock()
+	require.Error(t, waitErr, "Submit has returned without a lookup, so its caller would start the next bid's timeout")
+	requireReceipts(admitted)
 }
 
 func testStalledJournal(t *testing.T, r *trader) {

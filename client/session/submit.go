@@ -92,12 +92,17 @@ func (s *Session) prepareReplay(ctx context.Context, known record) func() (Resul
 		}
 	}
 	position := s.sequence.ReservePosition(known.round, known.number)
+	// Submit waits for the lookup's turn, so that the later bids' timeouts do not run in a queue.
+	admissionErr := s.lookups.Acquire(ctx, 1)
 	return func() (Result, error) {
 		defer position.Release()
-		if err := s.checkJournal(ctx); err != nil {
+		if admissionErr != nil {
+			return Result{}, s.newUnknownOutcome(known, context.Cause(ctx))
+		} else if err := s.checkJournal(ctx); err != nil {
+			s.lookups.Release(1)
 			return Result{}, s.newUnknownOutcome(known, err)
 		}
-		result, isOpen, err := s.lookUpBid(ctx, known, nil)
+		result, isOpen, err := s.runLookup(ctx, known, nil)
 		if !isOpen {
 			return result, err
 		} else if sealed := known.parseSealed(); sealed != nil {
@@ -140,6 +145,11 @@ func (s *Session) lookUpBid(ctx context.Context, sent record, cause error) (_ Re
 	if s.lookups.Acquire(ctx, 1) != nil {
 		return Result{}, false, s.newUnknownOutcome(sent, cmp.Or(cause, context.Cause(ctx)))
 	}
+	return s.runLookup(ctx, sent, cause)
+}
+
+// runLookup is lookUpBid for a caller that has acquired one of lookups, which it releases.
+func (s *Session) runLookup(ctx context.Context, sent record, cause error) (_ Result, isOpen bool, _ error) {
 	lookUp := s.client.LookupBid
 	if s.auction != nil {
 		lookUp = s.auction.LookupBid

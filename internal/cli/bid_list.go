@@ -26,6 +26,9 @@ func newBidListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if selector.instant != nil && selector.instant.Before(s.genesis.Time) {
+			selector.instant = &s.genesis.Time
+		}
 		options := client.ListOptions{Follow: *follows}
 		if *follows {
 			options.FirstRound, err = s.resolveStart(selector, s.startedAt)

@@ -276,6 +276,25 @@ func (l *Log) PruneAfter(through network.Round, prepare func(names []string) err
 	return l.directory.GetFailure()
 }
 
+// RetireFiles makes later commits go to new files. After the call of markObsolete, Prune removes the present ones, whatever their rounds.
+// No commit may be in progress.
+func (l *Log) RetireFiles() (markObsolete func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	retired := slices.Clone(l.files)
+	for _, file := range retired {
+		file.isAppendable = false
+	}
+	l.current = nil
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for _, file := range retired {
+			file.lastRound = 0
+		}
+	}
+}
+
 // GetSize returns the number of bytes in the log's frames.
 func (l *Log) GetSize() (size int) {
 	l.mutex.Lock()
