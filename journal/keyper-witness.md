@@ -69,6 +69,17 @@ It times those fsyncs too, and one fast one ends the mode. A mean would have let
 
 A gateway has 16 calls in flight. At one every 8 ms they would all wait 130 ms after a release, and later bids would need the release after the next. A slow keyper therefore asks for a spacing of 80 ms.
 
+**Cost,** with 7 keypers, five gateways and 1,000 bids/s for 20 s on four cores of a busy machine, in three alternating runs. "After" also has the other fixes of that day.
+
+| | Receipt p50, ms | Receipt p99, ms | Too late, of 19,919 | Fsyncs per round | Keyper CPU per round, ms |
+|---|---|---|---|---|---|
+| Fast fsyncs, a511500d | 14, 16, 17 | 72, 74, 86 | 2, 2, 2 | 1.4, 1.4, 1.4 | 18, 20, 19 |
+| Fast fsyncs, after | 16, 19, 17 | 77, 91, 85 | 3, 4, 1 | 63, 65, 60 | 25, 26, 25 |
+| 50 ms fsyncs, a511500d | 18, 21, 20 | 100, 96, 140 | 4, 3, 5 | 1.3, 1.3, 1.3 | 20, 20, 20 |
+| 50 ms fsyncs, after | 664, 662, 645 | 1,455, 1,476, 1,592 | 47, 62, 68 | 1.6, 1.5, 1.7 | 22, 21, 19 |
+
+Runs of 60 s had 37 and 54 late bids, so those probably come from the start. We did not find their cause. With 50 ms fsyncs, an fsync for each group was faster (123 ms above); the scenario's limit of two per round decided against it.
+
 `trigger-replay` compared a keyper's fsyncs in two windows to within 0.2 per round. Those of the registers now vary by more with the bids' timing, so it compares all others, with the same bound.
 
 ## Upgrades

@@ -19,4 +19,4 @@ Its plan has restores 0.3 s apart and a delayed registry node, and no wrong cloc
 
 **Cost.** A node with a fast wall clock makes five calls every 5 s, and is not ready until a registry majority has answered it once. One with a slow wall clock still understates equally late triggers.
 
-**Test.** `registrysync.TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger` has three more cases, and now supplies the registry's time.
+**Test.** `registrysync.TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger` has four more cases, and now supplies the registry's time.
