@@ -114,24 +114,23 @@ func (s *sessionState) takeReady() []*Outcome {
 	return ready
 }
 
-// selectReady takes over the ordered bids of outcomes. It returns the others, and each session's bids that can be
+// selectReady takes over the ordered bids of outcomes. In their order of arrival, it returns the others and each session's bids that can be
 // proposed now, which may include some of other batches. Later bids of those sessions wait for the call of handOver.
 func (s *sequencer) selectReady(outcomes []*Outcome) (ready []*Outcome, handOver func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	added, now := map[bidlog.SessionKey]*sessionState{}, time.Now()
 	var keys []bidlog.SessionKey
-	unordered := slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
+	for _, outcome := range outcomes {
 		if outcome.Position.Number == 0 {
-			return false
+			continue
 		}
 		key := outcome.GetSessionKey()
 		if added[key] == nil {
 			added[key], keys = s.getSession(key), append(keys, key)
 		}
 		outcome.heldAt, added[key].held = now, append(added[key].held, outcome)
-		return true
-	})
+	}
 	for key, state := range added {
 		slices.SortStableFunc(state.held, func(a, b *Outcome) int { return cmp.Compare(a.Position.Number, b.Position.Number) })
 		s.waiting[key] = state
@@ -139,7 +138,39 @@ func (s *sequencer) selectReady(outcomes []*Outcome) (ready []*Outcome, handOver
 	if ready, handOver = s.takeSessions(keys); len(s.waiting) > 0 {
 		wakeup.Signal(s.changed)
 	}
-	return append(unordered, ready...), handOver
+	return mergeInArrivalOrder(outcomes, ready), handOver
+}
+
+// mergeInArrivalOrder returns the unordered bids of arrived, and taken, which has each session's bids together and in their order.
+// Each of taken has its position in arrived, unless it must precede an earlier one of its session. The remaining ones follow.
+func mergeInArrivalOrder(arrived, taken []*Outcome) []*Outcome {
+	remaining := map[bidlog.SessionKey][]*Outcome{}
+	for _, outcome := range taken {
+		key := outcome.GetSessionKey()
+		remaining[key] = append(remaining[key], outcome)
+	}
+	merged := make([]*Outcome, 0, len(arrived))
+	moveThrough := func(last *Outcome) {
+		key := last.GetSessionKey()
+		session, count := remaining[key], 0
+		if len(session) > 0 && last.Position.Number <= session[len(session)-1].Position.Number {
+			for count < len(session) && session[count].Position.Number <= last.Position.Number {
+				count++
+			}
+			merged, remaining[key] = append(merged, session[:count]...), session[count:]
+		}
+	}
+	for _, outcome := range arrived {
+		if outcome.Position.Number == 0 {
+			merged = append(merged, outcome)
+		} else {
+			moveThrough(outcome)
+		}
+	}
+	for _, outcome := range taken {
+		moveThrough(outcome)
+	}
+	return merged
 }
 
 // takeSessions requires the mutex, and keys that are waiting. handOver is nil if ready is empty.

@@ -142,3 +142,23 @@ func TestHeldBidGetsAVerdictAtItsTimeoutOrItsCutoff(t *testing.T) {
 		require.Empty(t, admitter.limiter.inFlight)
 	})
 }
+
+func TestBidsOfOneRequestKeepTheirOrderAcrossSessions(t *testing.T) {
+	for name, positions := range map[string][]bidlog.Position{
+		"unordered bids": {{SessionID: 1, Number: 1}, {}, {SessionID: 1, Number: 2, Predecessor: 1}, {}},
+		"two sessions":   {{SessionID: 1, Number: 1}, {SessionID: 2, Number: 1}, {SessionID: 1, Number: 2, Predecessor: 1}, {SessionID: 2, Number: 2, Predecessor: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := bidlogtest.NewCluster(t)
+				bids := sealSession(cluster, len(positions), 0)
+				for index, position := range positions {
+					bids[index].Position = position
+				}
+				admitter, _, _ := newAdmitter(t, cluster)
+				require.Equal(t, slices.Repeat([]bidlog.Verdict{stored}, len(bids)), submitOrdered(t, admitter, bids...))
+				requireRoundOrder(t, cluster, bids...)
+			})
+		})
+	}
+}
