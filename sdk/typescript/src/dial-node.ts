@@ -2,7 +2,7 @@
 import { once } from "node:events";
 import { type IncomingMessage, request } from "node:http";
 import https from "node:https";
-import { connect, isIP, type Socket } from "node:net";
+import { BlockList, connect, isIP, type Socket } from "node:net";
 import { connect as connectTls } from "node:tls";
 import { Scope } from "./deadline.js";
 import { getKnownAddresses, preferAddress, resolveHost } from "./resolver-node.js";
@@ -86,17 +86,27 @@ function connectToHost(url: URL, signal: AbortSignal): Promise<Connection> {
   });
 }
 
-/** An entry of NO_PROXY is `*`, or a host with an optional port. It also matches that host's subdomains. */
+function isInSubnet(host: string, subnet: string): boolean {
+  const [, address = "", prefixLength] = /^(.+)\/(\d+)$/.exec(subnet) ?? [];
+  const [family, maxLength] = isIP(host) === 4 ? (["ipv4", 32] as const) : (["ipv6", 128] as const);
+  if (!isIP(host) || isIP(address) !== isIP(host) || Number(prefixLength) > maxLength) return false;
+  const subnets = new BlockList();
+  subnets.addSubnet(address, Number(prefixLength), family);
+  return subnets.check(host, family);
+}
+
+/** An entry of NO_PROXY is `*`, a subnet in CIDR notation, or a host with an optional port. It also matches that host's subdomains. */
 function bypassesProxy(url: URL): boolean {
   const names = [getHost(url), url.hostname, `${url.hostname}:${getPort(url)}`];
   const entries = (process.env.no_proxy ?? process.env.NO_PROXY ?? "").toLowerCase().split(/[\s,]+/).filter(Boolean);
-  return entries.some((entry) => entry === "*" || names.some((name) => `.${name}`.endsWith(entry.replace(/^(\*?\.)?/, "."))));
+  return entries.some((entry) => entry === "*" || isInSubnet(getHost(url), entry) || names.some((name) => `.${name}`.endsWith(entry.replace(/^(\*?\.)?/, "."))));
 }
 
 /** As in the Go SDK, plain HTTP never uses a proxy, because it is allowed only on loopback. */
 function findProxy(url: URL): URL | undefined {
-  const proxy = process.env.https_proxy || process.env.HTTPS_PROXY;
-  if (!proxy || url.protocol !== "https:" || bypassesProxy(url)) return undefined;
+  const setting = process.env.https_proxy || process.env.HTTPS_PROXY;
+  if (!setting || url.protocol !== "https:" || bypassesProxy(url)) return undefined;
+  const proxy = setting.includes("://") ? setting : `http://${setting}`;
   // The value may contain a password, so the error omits it.
   if (!/^https?:\/\//i.test(proxy) || !URL.canParse(proxy)) throw new TypeError("HTTPS_PROXY is not an http or https URL");
   return new URL(proxy);

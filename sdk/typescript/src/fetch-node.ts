@@ -42,6 +42,24 @@ function resetAllUploads(): void {
   for (const socket of unansweredUploads) socket.destroy();
 }
 
+/**
+ * Resets the connection before it returns. A TLS socket is destroyed first: above a closed TCP socket, it would
+ * emit `close` synchronously, and Node's HTTP client would then free the connection's parser twice.
+ */
+function destroyWithReset(socket: Socket, error?: Error): Socket {
+  const tcp = tcpSockets.get(socket) ?? socket;
+  const resetTcp = () => {
+    Reflect.deleteProperty(tcp, "destroy");
+    return tcp.destroyed ? tcp : tcp.resetAndDestroy();
+  };
+  if (tcp !== socket) {
+    tcp.destroy = resetTcp;
+    socket.destroy(error);
+  }
+  resetTcp();
+  return socket.destroy(error);
+}
+
 /** Node has no SO_LINGER, and closes a socket by itself after many faults. So until the verdicts arrive, `destroy` is a reset. */
 function resetUnlessAnswered(request: ClientRequest, socket: Socket): void {
   const settleUpload = () => {
@@ -51,8 +69,7 @@ function resetUnlessAnswered(request: ClientRequest, socket: Socket): void {
   if (unansweredUploads.add(socket).size === 1) process.on("exit", resetAllUploads);
   socket.destroy = (error) => {
     settleUpload();
-    tcpSockets.get(socket)?.resetAndDestroy();
-    return socket.destroy(error);
+    return destroyWithReset(socket, error);
   };
   request.once("response", (response) => {
     // Any other answer may be sent before the body has been read. The listener precedes Node's, which would reuse or shut down the socket.

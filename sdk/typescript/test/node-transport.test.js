@@ -108,3 +108,36 @@ test("a dial reports why each address has failed", async (context) => {
   mockLookup(context, () => ["127.0.0.2", "127.0.0.1"]);
   await assert.rejects(fetchText(`https://other.test:${port}`), /ECONNREFUSED 127\.0\.0\.2.*altnames/);
 });
+
+test("TLS connections that end during uploads leave later requests intact", async (context) => {
+  setEnvironment(context, {});
+  const [requestCount, pending] = [8, []];
+  const gateway = createSecureServer({ key: pem, cert: pem, allowHTTP1: true }, (request, response) => {
+    if (request.method === "POST") request.socket.end();
+    else if (pending.push(response) === requestCount) for (const [index, held] of pending.entries()) held.end(String(index));
+  });
+  const url = `https://127.0.0.1:${await startServer(context, gateway)}`;
+  // Node pools its HTTP parsers. One that is freed twice serves two of the later connections, and fails an assertion.
+  for (let index = 0; index < requestCount; index++) await assert.rejects(defaultFetch(url, { method: "POST", body: "bid" }, () => {}), /socket hang up/);
+  const answers = await Promise.all(Array.from({ length: requestCount }, () => fetchText(url)));
+  assert.equal(new Set(answers).size, requestCount);
+});
+
+test("HTTPS_PROXY without a scheme is an HTTP proxy, and NO_PROXY may have subnets", async (context) => {
+  const [gateway, tunnels] = [createGateway(), []];
+  const proxy = createServer().on("connect", ({ url }, socket) => {
+    tunnels.push(url);
+    socket.write("HTTP/1.1 200 OK\r\n\r\n", () => gateway.emit("connection", socket));
+  });
+  const [host, proxyPort] = [`127.0.0.1:${await startServer(context, gateway)}`, await startServer(context, proxy)];
+  mockLookup(context, () => ["127.0.0.1"]);
+  for (const HTTPS_PROXY of [`127.0.0.1:${proxyPort}`, `user:secret@proxy.tuvalo.test:${proxyPort}`]) {
+    for (const [NO_PROXY, isProxied] of [["", true], ["10.0.0.0/8, fd00::/8, 127.0.0.0/99, a/8", true], ["127.0.0.0/8", false]]) {
+      Object.assign(process.env, { HTTPS_PROXY, NO_PROXY });
+      assert.equal(await fetchText(`https://${host}`), "1.1");
+      assert.deepEqual(tunnels.splice(0), isProxied ? [host] : [], NO_PROXY);
+    }
+  }
+  Object.assign(process.env, { HTTPS_PROXY: `socks5://127.0.0.1:${proxyPort}`, NO_PROXY: "" });
+  await assert.rejects(fetchText(`https://${host}`), /not an http or https URL/);
+});
