@@ -42,6 +42,11 @@ test("a trader bids through a postponement, and a cancelled auction takes no bid
   const listed = [];
   for await (const entry of new Client(devnet.networkFile).listBids(trader, 1, OPTIONS)) listed.push(entry);
   assert.deepEqual(listed.map(({ receipt }) => [receipt.bidHash, receipt.auctionIdentity]), [[bids[0].hash, created.identity], [bids[1].hash, created.identity], [stored.hash, dropped.identity]]);
+  // A gateway of an earlier version answers only with is_last_page, which is field 4.
+  const lastPage = () => new Response(Uint8Array.of(4 << 3, 1), { headers: { "content-type": "application/proto" } });
+  const [besideOld, gaps] = [new Client(devnet.networkFile, { fetch: async (url, init) => (url.endsWith("/ListBids") ? lastPage() : fetch(url, init)) }), []];
+  for await (const { gap } of besideOld.listBids(trader, postponed.closingRounds[1], OPTIONS)) gaps.push([gap.reason, gap.auctionNumber, gap.firstRound]);
+  assert.deepEqual(gaps, [["auction_not_listed", dropped.number, stored.round], ["auction_not_listed", created.number, bids[1].round]]);
   await runAuction("halt dropped");
   await assert.rejects(client.submit(halted, OPTIONS), { reason: "auction_halted" });
   await runAuction("cancel dropped");
