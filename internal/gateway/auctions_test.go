@@ -340,6 +340,13 @@ func TestRecoveryFromABackupMarksTheAuctionsThatMayHaveLostBids(t *testing.T) {
 	require.Nil(t, n.lookupBid(survivor, tender, lost).GetReceipt())
 	require.Equal(t, []uint64{uint64(closingRound)}, n.fetchAuction(survivor, "tender").GetIncompleteClosingRounds())
 	require.Empty(t, n.fetchAuction(survivor, "without-bids").GetIncompleteClosingRounds())
+	trader := network.GetIdentity(n.TraderKey)
+	signature := network.Sign(n.TraderKey, bid.ComputeListDigest(n.Genesis.ComputeID(), trader, closingRound, 0))
+	gaps := requireValue(callUntilAvailable(n.fixture, newBidClient(survivor).ListBids,
+		&tuvalov1.ListBidsRequest{Trader: trader[:], FirstRound: uint64(closingRound), Signature: signature[:], IncludeAuctions: true}))(t).GetAuctionGaps()
+	require.Equal(t, [][]any{{uint64(tender.Number), uint64(closingRound), false}}, convert.Map(gaps, func(gap *tuvalov1.AuctionGap) []any {
+		return []any{gap.GetAuctionNumber(), gap.GetClosingRound(), gap.GetIsExpired()}
+	}))
 	response := requireValue(callUntilAvailable(n.fixture, newBidClient(survivor).SubmitBids, &tuvalov1.SubmitBidsRequest{Bids: [][]byte{lost.Bytes()}}))(t)
 	require.NotNil(t, response.GetVerdicts()[0].GetReceipt())
 	require.Equal(t, []uint32{0}, response.GetIncompleteAuctionVerdicts())
