@@ -40,6 +40,8 @@ type sequencer struct {
 	refusalCount      int
 	// verifiedCounts has each trader's part of refusalCount, without the shed bids.
 	verifiedCounts map[network.Identity]int
+	// loadCount is that of the log for which the sessions' numbers hold.
+	loadCount uint64
 }
 
 type refusal struct {
@@ -65,6 +67,18 @@ func newSequencer() *sequencer {
 		changed:  make(chan struct{}, 1),
 		sessions: map[bidlog.SessionKey]*sessionState{}, waiting: map[bidlog.SessionKey]*sessionState{},
 		verifiedCounts: map[network.Identity]int{},
+	}
+}
+
+// resetOutdatedNumbers forgets which bids are stored, if a discard or a recovery may have taken them back.
+func (s *sequencer) resetOutdatedNumbers(loadCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if loadCount > s.loadCount {
+		s.loadCount = loadCount
+		for _, state := range s.sessions {
+			state.proposedNumber, state.storedNumber = 0, 0
+		}
 	}
 }
 

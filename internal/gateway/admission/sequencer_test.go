@@ -14,6 +14,8 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -161,4 +163,24 @@ func TestBidsOfOneRequestKeepTheirOrderAcrossSessions(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSessionIsStoredAgainInOrderAfterADiscard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := bidlogtest.NewCluster(t)
+		cluster.ActiveFormat = bidlog.SessionHistoryFormat
+		bids := sealSession(cluster, 2, 0)
+		admitter, replica, _ := newAdmitter(t, cluster)
+		require.Equal(t, []bidlog.Verdict{stored, stored}, submitOrdered(t, admitter, bids...))
+		require.NoError(t, cluster.Leader.DiscardRounds(t.Context(), segment.Rounds{Bids: roundset.New(sessionRound, sessionRound)}))
+		replica.CatchUp()
+
+		var requests sync.WaitGroup
+		for _, submission := range slices.Backward(bids) {
+			requests.Go(func() { assert.Equal(t, []bidlog.Verdict{stored}, submitOrdered(t, admitter, submission)) })
+			time.Sleep(2 * batchSpacing)
+		}
+		requests.Wait()
+		requireRoundOrder(t, cluster, bids...)
+	})
 }

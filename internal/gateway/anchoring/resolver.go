@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -41,6 +42,8 @@ type resolver struct {
 	// Only runRetries uses these. Each round of tracked is in retries, unless it is decided or expired.
 	retries           retrySchedule
 	tracked, salvaged roundset.Set
+	// historyVersion is that of salvaged.
+	historyVersion bidlog.HistoryVersion
 
 	mutex sync.Mutex
 	// requested holds the rounds that clients have asked about, until their fetch has ended.
@@ -184,6 +187,9 @@ func (r *resolver) trackRounds() {
 	}
 	if status.IsLeader {
 		lowest -= min(lowest, anchor.MaxRequestRoundCount)
+	}
+	if version := r.log.GetHistoryVersion(); version != r.historyVersion {
+		r.salvaged, r.historyVersion = nil, version // A second salvage of a segment can lose further decisions.
 	}
 	tracked, salvaged := roundset.New(max(lowest, first), last), r.log.GetSalvagedRounds().Intersect(roundset.New(1, last))
 	tracked = tracked.Union(r.auctions.ListSets(tracked))

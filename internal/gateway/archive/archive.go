@@ -57,7 +57,8 @@ type Log interface {
 	MayHaveLostProof(round network.Round, threshold int) (bool, error)
 	WatchAttestations() <-chan struct{}
 	GetSalvagedRounds() roundset.Set
-	AdvanceCursors(context.Context, []bidlog.KeyperCursor) error
+	GetHistoryVersion() bidlog.HistoryVersion
+	AdvanceCursors(context.Context, bidlog.HistoryVersion, []bidlog.KeyperCursor) error
 	ReadCursor(keyper network.Identity) (network.Round, error)
 	WaitCurrent(context.Context) error
 }

@@ -31,7 +31,7 @@ func (s singleEntrySchedule) FetchEntry(ctx context.Context, round network.Round
 func TestHandoverAsksForSalvagedRoundsBehindTheCursor(t *testing.T) {
 	f := &fixture{Cluster: bidlogtest.NewCluster(t), releasedThrough: 5000}
 	keyper := f.Genesis.Roster.Keypers[0].Identity
-	require.NoError(t, f.Leader.AdvanceCursors(t.Context(), []bidlog.KeyperCursor{{Keyper: keyper, Through: 4000}}))
+	require.NoError(t, f.Leader.AdvanceCursors(t.Context(), f.Leader.GetHistoryVersion(), []bidlog.KeyperCursor{{Keyper: keyper, Through: 4000}}))
 	archive := New(Config{Log: salvagedLog{f.Leader.Log, roundset.New(1025, 2048)}, Releases: f, Schedule: singleEntrySchedule{f}, Rosters: f})
 	for first, expected := range map[network.Round]uint64{0: 1025, 2000: 2000, 2049: 4001, 4500: 4500} {
 		response, err := archive.findUnattested(t.Context(), keyper, 0, first)

@@ -53,6 +53,7 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 	var rosterCount uint64
 	var releasedHistory [pullDelayIntervals]network.Round
 	var deadline proofDeadline
+	var version bidlog.HistoryVersion
 	savedAt, isLeader := time.Now(), false
 	for tick := 0; ; tick++ {
 		select {
@@ -62,9 +63,10 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 		}
 		limit := releasedHistory[tick%pullDelayIntervals]
 		releasedHistory[tick%pullDelayIntervals] = a.Releases.GetReleasedThrough()
-		wasLeader, isCollecting := isLeader, a.isCollecting()
-		if isLeader = a.IsLeader(); isLeader != wasLeader || !isCollecting || limit == 0 {
-			// A rebuild of the group can take back what the pullers have seen archived.
+		wasLeader, previousVersion, isCollecting := isLeader, version, a.isCollecting()
+		isLeader, version = a.IsLeader(), a.Log.GetHistoryVersion()
+		if isLeader != wasLeader || version != previousVersion || !isCollecting || limit == 0 {
+			// A rebuild of the group, a discard or a salvage can take back what the pullers have seen archived.
 			pullers, rosterCount = map[network.Identity]*keyperPuller{}, 0
 		}
 		if !isCollecting {
@@ -93,7 +95,7 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 		// A follower saves no cursor, because it would not notice such a rebuild.
 		if age := now.Sub(savedAt); isLeader && (age > checkpointInterval || age > retiringCheckpointInterval && a.hasRetiringKeyper()) {
 			savedAt = now
-			a.saveCursors(ctx, pullers)
+			a.saveCursors(ctx, version, pullers)
 		}
 		for _, puller := range pullers {
 			if puller.busy.Load() || puller.completeThrough >= limit || now.Before(puller.retryAt) || !a.IsConnected(puller.identity) {
@@ -111,7 +113,7 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 	}
 }
 
-func (a *Archive) saveCursors(ctx context.Context, pullers map[network.Identity]*keyperPuller) {
+func (a *Archive) saveCursors(ctx context.Context, version bidlog.HistoryVersion, pullers map[network.Identity]*keyperPuller) {
 	var cursors []bidlog.KeyperCursor
 	for _, puller := range pullers {
 		if !puller.busy.Load() {
@@ -120,7 +122,7 @@ func (a *Archive) saveCursors(ctx context.Context, pullers map[network.Identity]
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if err := a.Log.AdvanceCursors(ctx, cursors); err != nil {
+	if err := a.Log.AdvanceCursors(ctx, version, cursors); err != nil {
 		a.Logger.Debug("attestation cursors not saved", "error", err)
 	}
 }

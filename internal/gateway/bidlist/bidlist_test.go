@@ -11,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
@@ -138,4 +139,15 @@ func TestPagesHaveTheBidsOfAuctionsUntilTheseExpire(t *testing.T) {
 	require.Equal(t, closed, slices.Concat(first.Receipts, last.Receipts), "an auction outlasts the bids of its closing round")
 	require.Equal(t, []network.Round{1, log.GetProgress().ExpiredThrough}, []network.Round{first.ExpiredThrough, last.ExpiredThrough})
 	require.Equal(t, []network.Round{setkey.Make(3, 900)}, slices.Concat(first.ExpiredSets, last.ExpiredSets))
+}
+
+func TestPageHasTheBidsThatFollowADiscard(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	lister, discarded := New(cluster.Leader.Log), storeBids(cluster, "first", 9, 3, 0)
+	receipts, _ := listAll(t, lister, discarded[0].Trader, 1, true)
+	require.Equal(t, discarded, receipts)
+	require.NoError(t, cluster.Leader.DiscardRounds(t.Context(), segment.Rounds{Bids: roundset.New(9, 9)}))
+	expected := storeBids(cluster, "second", 9, 3, 0)
+	receipts, _ = listAll(t, lister, expected[0].Trader, 1, true)
+	require.Equal(t, expected, receipts)
 }

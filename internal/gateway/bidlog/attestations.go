@@ -76,9 +76,13 @@ func ListArchiveRecords(commands [][]byte, rounds roundset.Set) (records []segme
 	return slices.DeleteFunc(records, func(record segment.LoggedRecord) bool { return !rounds.Contains(record.Round) })
 }
 
-// AdvanceCursors raises the stored cursors of keypers.
-func (l *Log) AdvanceCursors(ctx context.Context, cursors []KeyperCursor) error {
-	return proposeItems(ctx, l, commandAdvance, cursors...)
+// AdvanceCursors raises the stored cursors of keypers to those that were found at version. It has no effect after a later discard.
+func (l *Log) AdvanceCursors(ctx context.Context, version HistoryVersion, cursors []KeyperCursor) error {
+	if l.group.GetActiveFormat() < DiscardCountFormat {
+		return proposeItems(ctx, l, commandAdvance, cursors...)
+	}
+	_, err := l.group.Propose(ctx, encodeCounted(commandCountedAdvance, version.discardCount, cursors))
+	return err
 }
 
 // WatchAttestations returns a channel that is closed when attestations are next archived.

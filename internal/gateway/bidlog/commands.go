@@ -38,6 +38,8 @@ var commandHandlers = map[byte]commandHandler{
 	commandSetRetirement:      handleItems((*Machine).applySetRetirement),
 	commandStartGeneration:    (*Machine).applyStartGeneration,
 	commandDiscard:            (*Machine).applyDiscard,
+	commandCountedDiscard:     rejectOutdated((*Machine).applyCountedDiscard),
+	commandCountedAdvance:     rejectOutdated(handleItems((*Machine).applyAdvance)),
 	commandMarkRounds:         handleItems((*Machine).applyMarkRounds),
 	commandRevokeCredential:   handleItems((*Machine).applyRevokeCredential),
 	commandClose:              (*Machine).applyCloses,

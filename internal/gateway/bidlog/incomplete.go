@@ -67,11 +67,6 @@ func listLossItems(lost segment.Rounds) (items []lossItem) {
 	return items
 }
 
-// DiscardRounds makes the segments of lost, which no gateway of a working group holds, read as empty and incomplete.
-func (l *Log) DiscardRounds(ctx context.Context, lost segment.Rounds) error {
-	return proposeItems(ctx, l, commandDiscard, listLossItems(lost)...)
-}
-
 func (m *Machine) applyDiscard(batch *pebble.Batch, body []byte) ([]byte, error) {
 	return nil, m.recordLoss(batch, nil, collectLossItems(decodeItems[lossItem](body)))
 }
@@ -102,6 +97,12 @@ func collectLossItems(items []lossItem) (lost segment.Rounds) {
 }
 
 func (m *Machine) recordLoss(batch *pebble.Batch, uncertain roundset.Set, lost segment.Rounds) error {
+	if !lost.IsEmpty() {
+		// The store changes now and the state with the commit. No load count may span either change.
+		m.loadCount.Add(1)
+		defer m.loadCount.Add(1)
+		m.discarded = true
+	}
 	discarded, err := m.discardSegments(batch, lost)
 	return errors.Join(err, m.addMarks(batch, uncertain.Union(lost.Bids).Union(discarded)))
 }

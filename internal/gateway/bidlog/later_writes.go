@@ -17,7 +17,7 @@ func (*Machine) ListLaterWrites(command []byte) (spans []replication.KeySpan) {
 	var lower []byte
 	switch command[0] {
 	case commandAppend, commandAppendOrdered, commandAppendRecorded, commandClose, commandAttest, commandAdvance, commandExpire, commandSettle, commandAnchor, commandDeny,
-		commandEndAuction, commandExpireAuction, commandChangeConsumer:
+		commandEndAuction, commandExpireAuction, commandChangeConsumer, commandCountedAdvance:
 		for _, prefix := range traderPrefixes {
 			spans, lower = append(spans, replication.KeySpan{Lower: lower, Upper: []byte{prefix}}), []byte{prefix + 1}
 		}

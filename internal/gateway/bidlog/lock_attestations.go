@@ -58,13 +58,16 @@ func computeLockCursorKey(keyper network.Identity) network.Identity {
 }
 
 // AdvanceCursors is that of Log.
-func (a LockAttestations) AdvanceCursors(ctx context.Context, cursors []KeyperCursor) error {
+func (a LockAttestations) AdvanceCursors(ctx context.Context, version HistoryVersion, cursors []KeyperCursor) error {
 	cursors = slices.Clone(cursors)
 	for index := range cursors {
 		cursors[index].Keyper = computeLockCursorKey(cursors[index].Keyper)
 	}
-	return a.log.AdvanceCursors(ctx, cursors)
+	return a.log.AdvanceCursors(ctx, version, cursors)
 }
+
+// GetHistoryVersion is that of Log.
+func (a LockAttestations) GetHistoryVersion() HistoryVersion { return a.log.GetHistoryVersion() }
 
 // ReadCursor is that of Log.
 func (a LockAttestations) ReadCursor(keyper network.Identity) (network.Round, error) {

@@ -18,7 +18,7 @@ func TestLocksAndRoundsOfOneNumberHaveTheirOwnAttestationsAndCursors(t *testing.
 		ofRound, ofLock := network.Attestation{Keyper: 1, HeldAtMillis: 10}, network.Attestation{Keyper: 1, HeldAtMillis: 20}
 		require.NoError(t, rounds.AddAttestations(t.Context(), []bidlog.RoundAttestation{{Round: 1, Attestation: ofRound}}))
 		require.NoError(t, locks.AddAttestations(t.Context(), []bidlog.RoundAttestation{{Round: 1, Attestation: ofLock}}))
-		require.NoError(t, locks.AdvanceCursors(t.Context(), []bidlog.KeyperCursor{{Keyper: keyper, Through: 1}}))
+		require.NoError(t, locks.AdvanceCursors(t.Context(), locks.GetHistoryVersion(), []bidlog.KeyperCursor{{Keyper: keyper, Through: 1}}))
 
 		archived, err := rounds.ReadAttestations(1, 1)
 		require.NoError(t, err)

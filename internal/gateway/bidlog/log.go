@@ -36,8 +36,8 @@ func (l *Log) WithGroup(group Group) *Log { return NewLog(l.machine, group) }
 // GetProgress returns the watermarks. Later reads see a state that is at least as new.
 func (l *Log) GetProgress() Progress { return *l.machine.visibleProgress.Load() }
 
-// GetLoadCount changes whenever the state is replaced. After a rebuild of the group
-// the new state can contradict the old one, so a cache must not outlast the count.
+// GetLoadCount changes whenever the state is replaced or segments are discarded.
+// The new state can contradict the old one, so a cache must not outlast the count.
 func (l *Log) GetLoadCount() uint64 { return l.machine.loadCount.Load() }
 
 // WatchProgress returns a channel that is closed when the watermarks next change.

@@ -18,9 +18,10 @@ import (
 // Machine implements replication.StateMachine.
 type Machine struct {
 	// These belong to the goroutine that applies commands.
-	progress           Progress
-	attested, appended bool
-	openRounds         map[network.Round]*openRound
+	progress                      Progress
+	attested, appended, discarded bool
+	discardCount                  uint64
+	openRounds                    map[network.Round]*openRound
 	// changedRounds lists the open rounds that the current command has changed.
 	changedRounds []network.Round
 	window        idWindow
@@ -33,11 +34,12 @@ type Machine struct {
 	incomplete  incompleteRounds
 	revocations revocationSet
 	store       *segment.Store
-	// loadCount lets a reader notice that the store was loaded with another state during its read.
+	// loadCount lets a reader notice that the store was loaded with another state, or discarded segments, during its read.
 	loadCount atomic.Uint64
 	// Every round above lastDelayedRound has opened with the close after its own, or has a key of prefixOpened. It is not part of the state.
 	lastDelayedRound atomic.Uint64
 
+	visibleDiscardCount atomic.Uint64
 	visibleProgress     atomic.Pointer[Progress]
 	progressChanged     wakeup.Broadcast
 	bidsAppended        wakeup.Broadcast
@@ -65,6 +67,9 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 	if m.proofLoss, err = readProofLoss(state); err != nil {
 		return err
 	}
+	if m.discardCount, err = statekv.ReadUint64(state, []byte{prefixDiscardCount}); err != nil {
+		return err
+	}
 	view, err := ReadView(state)
 	if err := errors.Join(err, m.traders.load(state), m.incomplete.load(state), m.revocations.load(state),
 		m.window.load(state)); err != nil {
@@ -84,6 +89,10 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 
 // Committed wakes the readers that wait for what has been applied.
 func (m *Machine) Committed(uint64) {
+	if m.visibleDiscardCount.Store(m.discardCount); m.discarded {
+		m.discarded = false
+		m.loadCount.Add(1)
+	}
 	if *m.visibleProgress.Load() != m.progress {
 		m.visibleProgress.Store(new(m.progress))
 		m.progressChanged.Notify()

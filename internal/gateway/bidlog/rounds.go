@@ -44,7 +44,7 @@ func (l *Log) readHistory(readState func(pebble.Reader, *Progress) (isFound bool
 // skipState is the readState of data that is never in the state database.
 func skipState(pebble.Reader, *Progress) (isFound bool, err error) { return false, nil }
 
-// ErrStateReplaced ends a read that a snapshot, a repair or a recovery has interrupted.
+// ErrStateReplaced ends a read that a snapshot, a repair, a discard or a recovery has interrupted.
 var ErrStateReplaced = errors.New("the bid log's state was replaced during the read; retry")
 
 // readRound reads a retained round from wherever its bids are.

@@ -108,7 +108,17 @@ func (c *Cache) WaitHashes(ctx context.Context, round network.Round, first, coun
 	return tree.ListHashes(first, count), nil
 }
 
+// waitTree repeats a build that a discard or a replaced state has interrupted, because that may have mixed two sets.
 func (c *Cache) waitTree(ctx context.Context, round network.Round, public bool) (*proof.BidTree, error) {
+	for {
+		loadCount := c.log.GetLoadCount()
+		if tree, err := c.waitCachedTree(ctx, round, public); loadCount == c.log.GetLoadCount() {
+			return tree, err
+		}
+	}
+}
+
+func (c *Cache) waitCachedTree(ctx context.Context, round network.Round, public bool) (*proof.BidTree, error) {
 	if err := errors.Join(c.log.WaitClosed(ctx, round), c.log.GetProgress().CheckRetained(round)); err != nil {
 		return nil, err
 	}

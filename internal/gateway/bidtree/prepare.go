@@ -25,7 +25,7 @@ func (c *Cache) PrepareAhead(period time.Duration) {
 	c.farRoundCount = roundlimit.Scale[network.Round](preparedRoundCount, period) - preparedRoundCount
 }
 
-// preparation holds the leaves of a prefix of a round's bids. A committed prefix never changes.
+// preparation holds the leaves of a prefix of a round's bids. A committed prefix changes only with the log's load count.
 type preparation struct {
 	mutex   sync.Mutex
 	builder proof.BidTreeBuilder

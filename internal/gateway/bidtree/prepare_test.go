@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -71,5 +74,30 @@ func TestCacheDropsTheBidsOfAReplacedHistory(t *testing.T) {
 		actual, err := cache.WaitBidSet(t.Context(), round)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
+	}
+}
+
+func TestCacheDropsTheBidsOfADiscardedSet(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	cache, trader := NewCache(cluster.Leader.Log), cluster.EnrollTrader("trader", 0)
+	for _, round := range []network.Round{1, 2} {
+		cluster.Submit(cluster.SealMany(cluster.NewSealer(round).Encapsulate(trader), 3)...)
+	}
+	cluster.CloseRounds(1, 1)
+	_, err := cache.WaitRoot(t.Context(), 1)
+	require.NoError(t, err)
+	require.NoError(t, cache.addNewLeaves(cache.findPreparation(2), 2))
+
+	require.NoError(t, cluster.Leader.DiscardRounds(t.Context(), segment.Rounds{Bids: roundset.New(1, 2)}))
+	var hashes []network.Hash
+	for _, submission := range cluster.SealMany(cluster.NewSealer(2).Encapsulate(trader), 4) {
+		require.Equal(t, []bidlog.Verdict{bidlog.VerdictStored}, cluster.Submit(submission))
+		hashes = append(hashes, submission.Hash)
+	}
+	cluster.CloseRounds(2, 2)
+	for _, expected := range []proof.BidSet{proof.ComputeBidSet(2, hashes), proof.ComputeBidSet(1, nil)} {
+		actual, err := cache.WaitBidSet(t.Context(), expected.Round)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
 	}
 }

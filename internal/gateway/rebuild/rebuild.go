@@ -127,6 +127,9 @@ func (r *Rebuilder) PrepareRebuild(
 	closing, closeErr := bidlog.EncodeClose(r.Witness.GetClosedRound())
 	fullRounds := bidlog.EncodeFullRounds(grant.ListFullRounds())
 	commands := [][]byte{start}
+	if !repaired.lost.IsEmpty() {
+		commands = append(commands, bidlog.EncodeDiscard(repaired.lost))
+	}
 	if r.Follower.GetChain().IsDefaultMarket() {
 		commands = append(commands, bidlog.EncodeProofLoss(r.getProofLimits(time.UnixMilli(mark.UnixMillis))))
 	}
@@ -173,7 +176,12 @@ func (r *Rebuilder) fetchAuctionSets(ctx context.Context, lastScheduled network.
 // DiscardLost implements replicaadmin.Discarder. While a round has no whole copy, no ID index can
 // become complete and no later round can be settled, although the group may have a leader.
 func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) error {
-	wasDamaged := len(r.Store.GetMissing().Archive) > 0
+	catchUpContext, cancelCatchUp := context.WithTimeout(ctx, consistency.ReplicationTimeout)
+	defer cancelCatchUp()
+	if err := r.Log.WaitCurrent(catchUpContext); err != nil {
+		return err
+	}
+	version, wasDamaged := r.Log.GetHistoryVersion(), len(r.Store.GetMissing().Archive) > 0
 	lost, err := r.History.FindLostOrUnreadable(ctx, ignoreUnreachable)
 	if err != nil || wasDamaged && lost.IsEmpty() { // A salvage may have kept every round.
 		return err
@@ -192,7 +200,9 @@ func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) err
 			return err
 		}
 	}
-	if err := errors.Join(r.Log.DiscardRounds(ctx, lost), r.Log.WaitCurrent(ctx)); err != nil {
+	if err := errors.Join(r.Log.DiscardRoundsAt(ctx, version, lost), r.Log.WaitCurrent(ctx)); errors.Is(err, bidlog.ErrDiscardOutdated) {
+		return fmt.Errorf(`%w; repeat the command if "tuvalo status" still names lost rounds`, bidlog.ErrDiscardOutdated)
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", replicaadmin.ErrOutcomeUnknown, err)
 	}
 	return nil

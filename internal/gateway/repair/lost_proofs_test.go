@@ -73,3 +73,27 @@ func TestRecordedLossMarksTheProofsThatWereDueAndIncomplete(t *testing.T) {
 	g.addAttestations(1, 2, 3)
 	require.Equal(t, []network.Round{1}, listMarkedProofs(t, g.Leader.Log, 1))
 }
+
+// The archive's pullers search the salvaged rounds for holes once in each version.
+func TestEachSalvageOfASegmentChangesTheHistoryVersion(t *testing.T) {
+	g := newTestGroup(t, 0)
+	var ranges [][2]int
+	for round := network.Round(1); round <= 2; round++ {
+		offset, _ := g.addAttestation(round, 0)
+		g.addAttestations(round, 1, 2)
+		end, _ := g.addAttestation(round, 3)
+		g.addAttestations(round, 4, 5)
+		ranges = append(ranges, [2]int{offset, end})
+	}
+	g.addMembers(1)
+	member := g.members[0]
+	for _, damaged := range ranges {
+		previous := member.GetHistoryVersion()
+		require.NoError(t, member.History.ScrubHistory(t.Context()))
+		require.Equal(t, previous, member.GetHistoryVersion())
+		member.eraseRange(archiveID, damaged[0], damaged[1]-damaged[0])
+		require.NoError(t, member.History.ScrubHistory(t.Context()))
+		require.NoError(t, member.repairArchive())
+		require.NotEqual(t, previous, member.GetHistoryVersion())
+	}
+}

@@ -23,7 +23,8 @@ type segmentReader struct {
 	files   *fileSet
 	buffers *appendBuffers
 	// salvaged gains id once the reader has met a substitute.
-	salvaged *sync.Map
+	salvaged    *sync.Map
+	substitutes *substituteSet
 
 	id     ID
 	file   segmentFile
@@ -33,7 +34,7 @@ type segmentReader struct {
 }
 
 func (s *Store) newReader(id ID) *segmentReader {
-	return &segmentReader{files: s.files, buffers: s.buffers, salvaged: &s.salvaged, id: id, buffer: readBuffers.Get().(*[readSize]byte)}
+	return &segmentReader{files: s.files, buffers: s.buffers, salvaged: &s.salvaged, substitutes: &s.substitutes, id: id, buffer: readBuffers.Get().(*[readSize]byte)}
 }
 
 func (r *segmentReader) close() {

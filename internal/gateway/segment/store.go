@@ -86,7 +86,8 @@ type Store struct {
 	quarantine quarantine
 	remover    remover
 	// salvaged has the ID of each segment that is known to hold a substitute.
-	salvaged sync.Map
+	salvaged    sync.Map
+	substitutes substituteSet
 
 	// mutex is never held during I/O, so a full or slow disk blocks no reader.
 	mutex sync.Mutex

@@ -5,6 +5,8 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -81,6 +83,7 @@ func (r *segmentReader) applyHashMask(verified *Extent, payload []byte) {
 	if ParseLabel(payload).Type == RecordSubstitute {
 		r.lastSubstitute = ParseSubstitute(payload[LabelSize:])
 		r.salvaged.Store(r.id, true)
+		r.substitutes.add(substituteKey{r.id, verified.Size, len(payload)})
 	}
 	if verified.Size == r.lastSubstitute.MaskOffset {
 		subtle.XORBytes(verified.RunningHash[:], verified.RunningHash[:], r.lastSubstitute.HashMask[:])
@@ -140,6 +143,27 @@ func (s *Store) GetSalvagedRounds() (rounds roundset.Set) {
 	})
 	return rounds
 }
+
+// substituteSet holds the substitutes that this process has read. It is safe for concurrent use.
+type substituteSet struct {
+	keys  sync.Map
+	count atomic.Uint64
+}
+
+type substituteKey struct {
+	id          ID
+	endOffset   uint64
+	payloadSize int
+}
+
+func (u *substituteSet) add(key substituteKey) {
+	if _, isKnown := u.keys.LoadOrStore(key, true); !isKnown {
+		u.count.Add(1)
+	}
+}
+
+// GetSubstituteCount rises with each salvage that gives up further records, also in a segment of GetSalvagedRounds.
+func (s *Store) GetSubstituteCount() uint64 { return s.substitutes.count.Load() }
 
 // ListGapIndexes returns where a salvage may have lost records of round and recordType: for each substitute of their segment,
 // how many of those records precede it. The result ascends and has no repetition.
