@@ -142,6 +142,8 @@ func (s *session) formatLookupCommand(bidID string) string {
 	line := "tuvalo bid lookup " + bidID + " --network FILE --key FILE"
 	if s.auction != nil {
 		line += " --auction " + s.auction.Name
+	} else if s.savedAuctionNumber > 0 {
+		line += fmt.Sprint(" --auction-number ", s.savedAuctionNumber)
 	}
 	if s.client.GetChain().IsDefaultMarket() {
 		return line
@@ -178,9 +180,12 @@ func newBidSendCommand() *cobra.Command {
 
 // sendSavedBid submits a bid that may have been sent before.
 func (s *session) sendSavedBid(sealed *bid.Sealed, keepsSealed bool) error {
+	if sealed.IsAuction() {
+		s.savedAuctionNumber = uint64(sealed.Epoch)
+	}
 	_, err := s.client.GetProgress(s.ctx)
 	if err == nil && sealed.IsAuction() {
-		s.auction, _ = s.client.FindAuction(s.ctx, uint64(sealed.Epoch)) // Only messages need it, and Submit reports its own failure.
+		s.auction, _ = s.client.FindAuction(s.ctx, s.savedAuctionNumber) // Only messages need it, and Submit reports its own failure.
 	}
 	if err != nil {
 		return unknownOutcomeError{fmt.Errorf("bid %s was not sent, but an earlier call may have stored it: %w\nfind out with: %s",
@@ -210,10 +215,18 @@ func parseSealedFile(text []byte) (_ *bid.Sealed, err error) {
 
 func newBidLookupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "lookup BID_ID", Short: "Print the receipt of a bid whose outcome is unknown; fail if it is not stored", Args: cobra.ExactArgs(1)}
-	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout, concernsEarlierBid: true, takesAuction: true}, func(s *session, arguments []string) error {
+	auctionNumber := command.Flags().Uint64("auction-number", 0, "as --auction, with the `NUMBER` that a sealed bid has as its epoch")
+	attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout, concernsEarlierBid: true, takesAuction: true}, func(s *session, arguments []string) (err error) {
 		var id bid.ID
 		if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
 			return err
+		}
+		if command.Flags().Changed("auction-number") {
+			if s.auction, err = s.client.FindAuction(s.ctx, *auctionNumber); errors.Is(err, client.ErrUnknownAuction) {
+				return err
+			} else if err != nil {
+				return unknownOutcomeError{err}
+			}
 		}
 		lookUp, subject := s.client.LookupBid, fmt.Sprintf("bid %s is not stored", id)
 		if s.auction != nil {
@@ -222,6 +235,9 @@ func newBidLookupCommand() *cobra.Command {
 		lookup, err := lookUp(s.ctx, s.key, id)
 		if chain := s.client.GetChain(); len(chain.GetLatestRoster().Markets) > 0 {
 			subject += fmt.Sprintf(" in market %q", chain.GetMarketName())
+		}
+		if s.auction == nil {
+			subject += " for any round (the bid of an auction needs --auction)"
 		}
 		switch {
 		case err != nil:
@@ -236,4 +252,6 @@ func newBidLookupCommand() *cobra.Command {
 		}
 		return fmt.Errorf("%s; this is final if its round is at most %d", subject, lookup.ClosedRound)
 	})
+	command.MarkFlagsMutuallyExclusive("auction", "auction-number")
+	return command
 }

@@ -54,6 +54,8 @@ type session struct {
 	timeout    time.Duration
 	// auction is nil without --auction.
 	auction *client.Auction
+	// savedAuctionNumber is that of the bid of "bid send", whose auction may be unknown while the gateways are down.
+	savedAuctionNumber uint64
 	// auctionWaits maps an auctionWait to the function that returns its auction.
 	auctionWaits sync.Map
 }
