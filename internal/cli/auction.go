@@ -39,7 +39,7 @@ func attachAuctionChange(
 	command *cobra.Command, timeout time.Duration, change func(s *session, exchange *client.Exchange, name string) (*client.Auction, error),
 ) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
-	command.Long += "\nIt needs the scope manage-auctions. Exit status 3 means that the outcome is unknown; repeating the command is safe."
+	command.Long += "\nIt needs the scope manage-auctions. Exit status 3 means that the outcome is unknown; repeating the command with the same rounds is safe."
 	return attachSession(command, sessionFlags{key: exchangeKey, timeout: timeout}, func(s *session, arguments []string) error {
 		exchange, err := s.client.NewExchangeWithCredential(s.credential)
 		if err != nil {
@@ -72,6 +72,20 @@ func (s *session) resolveTimeFlags(names ...string) (rounds []network.Round, err
 		}
 	}
 	return rounds, nil
+}
+
+// addResolvedTimes adds to an unknown outcome the rounds of the flags with names that were given as +N.
+func (s *session) addResolvedTimes(err error, names []string, rounds ...network.Round) error {
+	var flags []string
+	for index, name := range names {
+		if selector, _ := parseRoundSelector(s.command.Flag(name).Value.String()); selector.dependsOnNow() { // Only an absent flag fails here.
+			flags = append(flags, fmt.Sprintf("--%s %d", name, rounds[index]))
+		}
+	}
+	if len(flags) == 0 || !errors.Is(err, client.ErrUnknownOutcome) {
+		return err
+	}
+	return fmt.Errorf("%w\nrepeat it with %s, because a relative time would select a later round", err, strings.Join(flags, " "))
 }
 
 func newAuctionCreateCommand() *cobra.Command {
@@ -107,7 +121,8 @@ func newAuctionCreateCommand() *cobra.Command {
 		if err := resolveOptions(); err != nil {
 			return nil, err
 		}
-		return exchange.CreateAuction(s.ctx, name, options)
+		created, err := exchange.CreateAuction(s.ctx, name, options)
+		return created, s.addResolvedTimes(err, []string{"close", "open", "latest"}, options.ClosingRound, options.OpeningRound, options.LatestRound)
 	})
 }
 
@@ -122,7 +137,8 @@ func attachRescheduling(command *cobra.Command, reschedule rescheduleFunc) *cobr
 		if err != nil {
 			return nil, err
 		}
-		return reschedule(exchange, s.ctx, name, rounds[0], rounds[1])
+		changed, err := reschedule(exchange, s.ctx, name, rounds[0], rounds[1])
+		return changed, s.addResolvedTimes(err, []string{"close", "open"}, rounds...)
 	})
 }
 

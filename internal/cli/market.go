@@ -136,16 +136,20 @@ func confirmFirstMarket(command *cobra.Command) error {
 func newMarketRetireCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "retire NAME", Short: "Stop a market's admission, and remove it once its bids have expired", Args: cobra.ExactArgs(1),
-		Long: "The first call stops admission. Acknowledged bids still open. Once they are past their retention,\n" +
-			"a second call removes the market, and its gateways can be stopped. Both need the exchange's approval.",
+		Long: "It stops admission. Acknowledged bids still open. Once they are past their retention,\n" +
+			"a call with --remove removes the market, and its gateways can be stopped. Both need the exchange's approval.",
 	}
-	isForced := command.Flags().Bool("discard-bids", false, "remove a retiring market whatever bids its gateways may still hold")
+	isRemoval := command.Flags().Bool("remove", false, "remove a retiring market for good; its anchors can then no longer be exported")
+	isForced := command.Flags().Bool("discard-bids", false, "with --remove, ignore the bids that the market's gateways may still hold")
 	return attachSession(command, approverFlags, func(s *session, arguments []string) error {
+		if *isForced && !*isRemoval {
+			return errors.New("--discard-bids needs --remove")
+		}
 		if _, _, err := listProposals(command, s); err != nil {
 			return err
 		}
 		chain, name := s.client.GetChain(), arguments[0]
-		next, err := descriptor.DeriveRetirement(chain, name)
+		next, err := descriptor.DeriveRetirement(chain, name, *isRemoval)
 		if err != nil {
 			return err
 		}
@@ -158,7 +162,7 @@ func newMarketRetireCommand() *cobra.Command {
 		if err := approveRoster(s, next); err != nil || market.Retiring {
 			return err
 		}
-		printNote(command, "repeat this command to remove market %q once its bids are past their retention", name)
+		printNote(command, "once the bids of market %q are past their retention, save its anchors and remove it with --remove", name)
 		return nil
 	})
 }

@@ -55,16 +55,20 @@ func DeriveRoster(chain *network.Chain, removed []string, added []Descriptor, th
 	return next, CheckAddresses(current, next)
 }
 
-// DeriveRetirement returns the checked successor of the chain's latest roster that takes the
-// named market one step further: it marks a running market as retiring, and removes a retiring one.
-func DeriveRetirement(chain *network.Chain, name string) (*network.Roster, error) {
+// DeriveRetirement returns the checked successor of the chain's latest roster that marks a running market as retiring,
+// or with isRemoval removes a retiring one. The caller selects the step, so that a repetition never takes the next one.
+func DeriveRetirement(chain *network.Chain, name string, isRemoval bool) (*network.Roster, error) {
 	current := chain.GetLatestRoster()
 	next := *current
 	next.Version, next.Previous, next.Markets = current.Version+1, current.ComputeHash(), slices.Clone(current.Markets)
 	switch index := slices.IndexFunc(next.Markets, func(market network.Market) bool { return market.Name == name }); {
 	case index < 0:
 		return nil, fmt.Errorf("roster version %d has no named market %.80q", current.Version, name)
-	case next.Markets[index].Retiring:
+	case next.Markets[index].Retiring && !isRemoval:
+		return nil, fmt.Errorf("market %q is already retiring; to remove it, save its anchors and pass --remove", name)
+	case !next.Markets[index].Retiring && isRemoval:
+		return nil, fmt.Errorf("market %q still admits bids; retire it without --remove first", name)
+	case isRemoval:
 		next.Markets = slices.Delete(next.Markets, index, index+1)
 	default:
 		next.Markets[index].Retiring = true
