@@ -51,8 +51,8 @@ type savedFields struct {
 	Reason       *string        `json:"reason"`
 	Line         *uint64        `json:"line"`
 	ClientID     *string        `json:"client_id"`
-	// hasIncompleteRounds is set for the verdicts of a response that warns of marked rounds.
-	hasIncompleteRounds bool
+	// These are set for the verdicts of a response that warns of marked rounds, or of marked auctions.
+	hasIncompleteRounds, hasIncompleteAuctions bool
 }
 
 type savedRelease struct {
@@ -129,10 +129,13 @@ func decodeSavedBids(object map[string]any) ([]savedFields, error) {
 		var response struct {
 			Verdicts         []savedFields   `json:"verdicts"`
 			IncompleteRounds []network.Round `json:"incomplete_rounds"`
+			// IncompleteAuctionVerdicts has indexes of Verdicts.
+			IncompleteAuctionVerdicts []int `json:"incomplete_auction_verdicts"`
 		}
 		err := decodeObject(object, &response)
 		for index := range response.Verdicts {
 			response.Verdicts[index].hasIncompleteRounds = len(response.IncompleteRounds) > 0
+			response.Verdicts[index].hasIncompleteAuctions = len(response.IncompleteAuctionVerdicts) > 0
 		}
 		return response.Verdicts, err
 	case object["bid_id"] != nil && object["signature"] != nil:
@@ -215,6 +218,7 @@ func (s *savedFields) listUnsignedFields() (names []string) {
 	}{
 		{"closed_round", s.ClosedRound != nil}, {"expired_round", s.ExpiredRound != nil}, {"refusal", s.Refusal != nil},
 		{"error", s.Error != nil}, {"reason", s.Reason != nil}, {"line", s.Line != nil}, {"incomplete_rounds", s.hasIncompleteRounds},
+		{"incomplete_auction_verdicts", s.hasIncompleteAuctions},
 		{"client_id", s.ClientID != nil || (s.Receipt != nil && s.Receipt.ClientID != "")},
 	} {
 		if field.isSet {

@@ -35,7 +35,7 @@ func newBidCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "check RECEIPTS", Short: "Verify saved receipts and that their bids are in the closed rounds", Args: cobra.ExactArgs(1),
 		Long: "Reads one receipt, or the lines of \"bid stream\". A bid that was kept with --keep-sealed is also opened.\n" +
-			"The receipt of an auction's bid names its auction, except that of the HTTP API, which needs --auction.\n" +
+			"The receipt of an auction's bid names its auction, except one from the HTTP API of an earlier release, which needs --auction.\n" +
 			"Keep the output of --json: \"tuvalo verify\" checks it offline, also after the bids' retention has passed.",
 	}
 	anchors := addRequireAnchorFlag(command)

@@ -505,9 +505,11 @@ type Receipt struct {
 	Path []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	// When the stored copy arrived, in whole microseconds, by the clock of the gateway that admitted it. The first hash
 	// of `path` covers it. Unset for a bid that was stored before data format 5.
-	ReceivedAt    *timestamppb.Timestamp `protobuf:"bytes,150,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReceivedAt *timestamppb.Timestamp `protobuf:"bytes,150,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
+	// Set for the bid of an auction. `signature` has it in the place of the market ID, so a saved receipt verifies by itself.
+	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -606,6 +608,13 @@ func (x *Receipt) GetPath() []byte {
 func (x *Receipt) GetReceivedAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.ReceivedAt
+	}
+	return nil
+}
+
+func (x *Receipt) GetAuctionIdentity() []byte {
+	if x != nil {
+		return x.AuctionIdentity
 	}
 	return nil
 }
@@ -3221,7 +3230,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\aVerdict\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptH\x00R\areceipt\x12.\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tuvalo.v1.RefusalH\x00R\arefusalB\t\n" +
-	"\aoutcome\"\xb0\x02\n" +
+	"\aoutcome\"\xdc\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3233,7 +3242,8 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\tsignature\x18\b \x01(\fR\tsignature\x12\x12\n" +
 	"\x04path\x18\t \x01(\fR\x04path\x12<\n" +
 	"\vreceived_at\x18\x96\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"receivedAt\"\xaf\x01\n" +
+	"receivedAt\x12*\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\xaf\x01\n" +
 	"\aRefusal\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.tuvalo.v1.RefusalReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +

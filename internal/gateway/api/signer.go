@@ -36,6 +36,11 @@ type signer struct {
 
 // signReceipts makes one signature for all of receipts if the caller accepts Merkle paths, and otherwise one for each.
 func (s *signer) signReceipts(receipts []proof.Receipt, signingID network.Hash, rosterVersion uint64, acceptsPaths bool) {
+	if signingID != s.marketID {
+		for i := range receipts {
+			receipts[i].AuctionIdentity = signingID
+		}
+	}
 	if acceptsPaths {
 		proof.SignReceipts(receipts, s.key, signingID, rosterVersion)
 		return
@@ -48,8 +53,9 @@ func (s *signer) signReceipts(receipts []proof.Receipt, signingID network.Hash, 
 }
 
 func (s *signer) signReceipt(receipt proof.Receipt, signingID network.Hash, rosterVersion uint64) *tuvalov1.Receipt {
-	receipt.Sign(s.key, signingID, rosterVersion)
-	return convert.EncodeReceipt(receipt)
+	receipts := []proof.Receipt{receipt}
+	s.signReceipts(receipts, signingID, rosterVersion, false)
+	return convert.EncodeReceipt(receipts[0])
 }
 
 // signTimes returns nil if none of bodies has a time.

@@ -61,14 +61,18 @@ func (r *Reader) readGatewaySignature(message gatewaySignedMessage) proof.Gatewa
 
 // EncodeReceipt converts a receipt.
 func EncodeReceipt(receipt proof.Receipt) *tuvalov1.Receipt {
-	return &tuvalov1.Receipt{
+	message := &tuvalov1.Receipt{
 		Round: uint64(receipt.Round), Epoch: uint64(receipt.Epoch), Trader: receipt.Trader[:], BidId: receipt.BidID[:], BidHash: receipt.BidHash[:],
 		Gateway: receipt.Gateway[:], RosterVersion: receipt.RosterVersion, Signature: receipt.Signature[:], Path: []byte(receipt.Path),
 		ReceivedAt: EncodeReceiptTime(receipt.ReceivedAt),
 	}
+	if receipt.AuctionIdentity != (network.Hash{}) {
+		message.AuctionIdentity = receipt.AuctionIdentity[:]
+	}
+	return message
 }
 
-// ReadReceipt decodes a receipt.
+// ReadReceipt decodes a receipt, except its AuctionIdentity: the caller sets that of the auction that it has asked about.
 func (r *Reader) ReadReceipt(message *tuvalov1.Receipt) proof.Receipt {
 	return proof.Receipt{
 		Round:            network.Round(message.GetRound()),
