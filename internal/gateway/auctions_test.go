@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -351,6 +352,11 @@ func TestRecoveryFromABackupMarksTheAuctionsThatMayHaveLostBids(t *testing.T) {
 	require.NotNil(t, response.GetVerdicts()[0].GetReceipt())
 	require.Equal(t, []uint32{0}, response.GetIncompleteAuctionVerdicts())
 	require.Empty(t, response.GetIncompleteRounds())
+
+	for _, answer := range []proto.Message{response, n.lookupBid(survivor, tender, lost)} {
+		receipt := requireValue(proof.ParseReceipt(requireValue(protojson.Marshal(answer))(t)))(t)
+		require.NoError(t, receipt.VerifyBid(n.client.GetChain(), lost), "a saved response verifies by itself")
+	}
 }
 
 func TestHaltedAuctionRefusesBidsAfterItsLock(t *testing.T) {
@@ -438,4 +444,26 @@ func TestAuctionWhoseSetIsLostTakesBidsAgainAfterItsRestore(t *testing.T) {
 	require.NoError(t, os.WriteFile(setPath, setData, 0o600))
 	waitForWarning(false)
 	require.Equal(t, accepted, n.submitBid(gateway, tender, second))
+}
+
+func TestGatewayThatIsCutOffFromItsGroupShowsOnlyAuctionsThatHaveEnded(t *testing.T) {
+	t.Parallel()
+	n := startAuctionNetwork(t, time.Hour)
+	closingRound, member := n.getRoundAfter(time.Hour), n.gateways[2]
+	n.submitCommand(newChange(n.submitCommand(n.newCreate("ended", closingRound, closingRound)), auction.ActionCancel, 0, 0))
+	n.submitCommand(n.newCreate("pending", closingRound, closingRound))
+	n.Links.Block(func(from, to string) bool {
+		return from == member.PeerAddress && (to == n.gateways[0].PeerAddress || to == n.gateways[1].PeerAddress)
+	})
+
+	service := newAuctionClient(member)
+	wait.Until(t, wait.NewCheck("the refusal of the pending auction", func() bool {
+		_, err := service.GetAuction(n.ctx, connect.NewRequest(&tuvalov1.GetAuctionRequest{Name: "pending"}))
+		return connect.CodeOf(err) == connect.CodeUnavailable
+	}))
+	require.Equal(t, "ended", n.fetchAuction(member, "ended").GetName())
+	page := requireValue(callUntilAvailable(n.fixture, service.ListAuctions, &tuvalov1.ListAuctionsRequest{}))(t)
+	require.Equal(t, []string{"ended"}, convert.Map(page.GetAuctions(), (*tuvalov1.AuctionSummary).GetName))
+	_, err := service.ListAuctions(n.ctx, connect.NewRequest(&tuvalov1.ListAuctionsRequest{AfterNumber: 1}))
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,6 +113,9 @@ func (s *auctionService) GetAuction(ctx context.Context, request *connect.Reques
 	if err := s.waitHeld(ctx, slices.Max(current.RecordIndexes)); err != nil {
 		return nil, err
 	}
+	if err := s.confirmMarks(ctx, current.IsPending()); err != nil {
+		return nil, err
+	}
 	excerpts, err := s.log.ReadHistory(current.MarketID, current.Name)
 	if err != nil {
 		return nil, convertError(err)
@@ -142,6 +146,19 @@ func (s *auctionService) waitHeld(ctx context.Context, index uint64) error {
 	return nil
 }
 
+// confirmMarks precedes encodeSummary. The mark of a pending auction tells traders to bid again, and a discard sets it within
+// a generation, so it needs the bid log's leader too. Any other auction is checked like a round, and opens without a leader.
+func (s *auctionService) confirmMarks(ctx context.Context, isPending bool) error {
+	err := s.barrier.RegistryState.WaitRecent(ctx)
+	if err == nil && isPending {
+		err = s.barrier.LogState.WaitRecent(ctx)
+	}
+	if err = cmp.Or(err, s.barrier.CheckNotFenced()); err != nil {
+		return convertError(err)
+	}
+	return nil
+}
+
 func (s *auctionService) ListAuctions(ctx context.Context, request *connect.Request[tuvalov1.ListAuctionsRequest],
 ) (*connect.Response[tuvalov1.ListAuctionsResponse], error) {
 	if err := s.rounds.waitForAuctionLog(ctx); err != nil {
@@ -152,6 +169,15 @@ func (s *auctionService) ListAuctions(ctx context.Context, request *connect.Requ
 	})
 	// An omission from the pending auctions shows a change too, so this covers the whole log.
 	if err := s.waitHeld(ctx, s.log.GetIndex()); err != nil {
+		return nil, err
+	}
+	// Without a leader, the page ends before its first pending auction, so that a caller can still find an opened one by its number.
+	pendingIndex := slices.IndexFunc(page, (*auction.Auction).IsPending)
+	err := s.confirmMarks(ctx, pendingIndex >= 0)
+	if err != nil && pendingIndex > 0 {
+		page, err = page[:pendingIndex], s.confirmMarks(ctx, false)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(&tuvalov1.ListAuctionsResponse{Auctions: convert.Map(page, s.encodeSummary)}), nil
