@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -93,10 +94,12 @@ func (a *AuctionAudit) CheckReceipt(receipt *Receipt) (included bool, err error)
 	if err := receipt.Verify(a.chain); err != nil {
 		return false, err
 	}
-	for _, set := range a.Sets {
-		included = included || set.Round == receipt.Round && set.HasBid(receipt.BidHash)
-	}
-	return included, nil
+	return a.HasBid(receipt.Round, receipt.BidHash), nil
+}
+
+// HasBid reports whether closingRound holds the bid with bidHash. It serves for a receipt that was verified with later rosters than the export's.
+func (a *AuctionAudit) HasBid(closingRound network.Round, bidHash network.Hash) bool {
+	return slices.ContainsFunc(a.Sets, func(set *Audit) bool { return set.Round == closingRound && set.HasBid(bidHash) })
 }
 
 // AuditAuction is AuditMarketRound for the output of ExportAuction. It also verifies the terms, each change and the

@@ -129,10 +129,8 @@ func newAuctionAuditCommand() *cobra.Command {
 		}
 		buffer := bufferOutput(command)
 		audit, err := auditFile(command, auditAuction, buffer, chain, arguments[0])
-		for _, path := range *receiptPaths {
-			if err == nil {
-				err = checkAuctionReceipts(command, audit, path)
-			}
+		if err == nil {
+			err = checkReceiptFiles(command, chain, selectAuctionReceipts(audit), *receiptPaths)
 		}
 		if err == nil {
 			err = printAuctionAudit(command, chain.Genesis, audit, anchors)
@@ -145,26 +143,12 @@ func newAuctionAuditCommand() *cobra.Command {
 	return command
 }
 
-// checkAuctionReceipts requires that the file has a receipt for the audited auction, and that the auction holds each such bid.
-func checkAuctionReceipts(command *cobra.Command, audit *proof.AuctionAudit, path string) error {
-	isOwn := func(receipt *proof.Receipt) bool { return receipt.AuctionIdentity == audit.Auction.Identity }
-	err := readReceipts(command, path, "auction "+audit.Auction.Name, isOwn, func(saved *proof.SavedBid) error {
-		receipt := saved.GetReceipt()
-		if !isOwn(receipt) {
-			return nil
-		} else if _, err := saved.Verify(audit.GetChain()); proof.AssumeSortedLeaves(err) != nil {
-			return err
-		}
-		isIncluded, err := audit.CheckReceipt(receipt)
-		if err == nil && !isIncluded {
-			return fmt.Errorf("the export is valid, but auction %s lacks the acknowledged bid %s", audit.Auction.Name, receipt.BidID)
-		}
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("receipt %s: %w", path, err)
+func selectAuctionReceipts(audit *proof.AuctionAudit) auditedBids {
+	return auditedBids{
+		subject: "auction " + audit.Auction.Name, chain: audit.GetChain(),
+		isOwn:  func(receipt *proof.Receipt) bool { return receipt.AuctionIdentity == audit.Auction.Identity },
+		hasBid: func(receipt *proof.Receipt) bool { return audit.HasBid(receipt.Round, receipt.BidHash) },
 	}
-	return nil
 }
 
 func printAuctionAudit(command *cobra.Command, genesis *network.Genesis, audit *proof.AuctionAudit, anchors *anchorRequirement) error {

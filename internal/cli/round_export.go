@@ -66,7 +66,7 @@ func newRoundAuditCommand() *cobra.Command {
 		buffer := bufferOutput(command)
 		audit, err := auditFile(command, auditRound, buffer, chain, arguments[0])
 		if err == nil {
-			err = checkReceiptFiles(command, audit, *receiptPaths)
+			err = checkReceiptFiles(command, chain, selectRoundReceipts(audit), *receiptPaths)
 		}
 		if err == nil {
 			anchors.addRound(audit.Round, audit.Opening.AnchorStatus)
@@ -132,17 +132,36 @@ func auditFile[Audit any](command *cobra.Command, auditRound auditFunc[Audit], b
 	})
 }
 
-// checkReceiptFiles requires that each file has a receipt for the audited round, and that the round holds each such bid.
-func checkReceiptFiles(command *cobra.Command, audit *proof.Audit, paths []string) error {
+// auditedBids is a round or an auction, as checkReceiptFiles needs it.
+type auditedBids struct {
+	subject string
+	chain   *network.Chain
+	// isOwn reports whether a receipt is for subject, and hasBid whether the export holds its bid.
+	isOwn, hasBid func(*proof.Receipt) bool
+}
+
+func selectRoundReceipts(audit *proof.Audit) auditedBids {
+	return auditedBids{
+		subject: fmt.Sprint("round ", audit.Round), chain: audit.GetChain(),
+		isOwn: func(receipt *proof.Receipt) bool {
+			return receipt.Round == audit.Round && receipt.AuctionIdentity == network.Hash{}
+		},
+		hasBid: func(receipt *proof.Receipt) bool { return audit.HasBid(receipt.BidHash) },
+	}
+}
+
+// checkReceiptFiles requires that each file has a receipt for the audited bids, and that they hold each such bid.
+// chain has the rosters of --rosters, which may be later than the export's.
+func checkReceiptFiles(command *cobra.Command, chain *network.Chain, audit auditedBids, paths []string) error {
 	type postponedReceipt struct {
 		path  string
 		saved *proof.SavedBid
 	}
 	var postponed []postponedReceipt
-	chain := audit.GetChain().SelectMarketID(audit.GetChain().MarketID)
-	isOwn := func(receipt *proof.Receipt) bool {
-		return receipt.Round == audit.Round && receipt.AuctionIdentity == network.Hash{}
+	if chain.GetLatestRoster().Version <= audit.chain.GetLatestRoster().Version {
+		chain = audit.chain
 	}
+	chain, isOwn := chain.SelectMarketID(audit.chain.MarketID), audit.isOwn
 	checkReceipt := func(saved *proof.SavedBid) error {
 		finding, err := saved.Verify(chain)
 		// Only the receipt counts here, and the export has all leaves.
@@ -151,13 +170,13 @@ func checkReceiptFiles(command *cobra.Command, audit *proof.Audit, paths []strin
 		}
 		// Another receipt may need the rosters that this entry holds.
 		chain = finding.GetChain()
-		if receipt := finding.Receipt; isOwn(receipt) && !audit.HasBid(receipt.BidHash) {
-			return fmt.Errorf("the export is valid, but round %d lacks the acknowledged bid %s", audit.Round, receipt.BidID)
+		if receipt := finding.Receipt; isOwn(receipt) && !audit.hasBid(receipt) {
+			return fmt.Errorf("the export is valid, but %s lacks the acknowledged bid %s", audit.subject, receipt.BidID)
 		}
 		return nil
 	}
 	for _, path := range paths {
-		err := readReceipts(command, path, fmt.Sprint("round ", audit.Round), isOwn, func(saved *proof.SavedBid) error {
+		err := readReceipts(command, path, audit.subject, isOwn, func(saved *proof.SavedBid) error {
 			err := checkReceipt(saved)
 			if !errors.Is(err, network.ErrUnknownRoster) {
 				return err
