@@ -40,7 +40,12 @@ func (c *Client) FetchAnchor(ctx context.Context, round network.Round) (*proof.A
 
 // SubmitAnchor gives the gateways a saved anchor, which makes a round anchored again whose anchor the network has lost.
 func (c *Client) SubmitAnchor(ctx context.Context, saved *proof.Anchor) error {
-	request := &tuvalov1.SubmitAnchorRequest{Anchor: convert.EncodeAnchor(saved)}
+	return c.SubmitAuctionAnchor(ctx, "", saved)
+}
+
+// SubmitAuctionAnchor is SubmitAnchor for a closing round of the auction with name. An empty name selects the rounds.
+func (c *Client) SubmitAuctionAnchor(ctx context.Context, name string, saved *proof.Anchor) error {
+	request := &tuvalov1.SubmitAnchorRequest{Auction: name, Anchor: convert.EncodeAnchor(saved)}
 	_, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (any, error) {
 		return gateway.proofs.SubmitAnchor(ctx, connect.NewRequest(request))
 	})
