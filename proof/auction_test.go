@@ -226,6 +226,17 @@ func TestKeptBidOpensWithItsAuction(t *testing.T) {
 	require.ErrorContains(t, err, "not all about the same auction")
 }
 
+func TestKeptBidOpensWithTheReleaseOfItsAuctionAlone(t *testing.T) {
+	f := newTender(t)
+	evidence := BidEvidence{Sealed: f.sets[1][1].Bytes(), Auction: f.verifyHistory("bridge"), Release: &f.opened.Proof.Release}
+	findings, err := f.verifyText(t, encodeJSON(evidence))
+	require.NoError(t, err)
+	require.Equal(t, "offer 9 1", string(*findings[0].Payload))
+	evidence.Release.Key = evidence.Release.Signature
+	_, err = f.verifyText(t, encodeJSON(evidence))
+	require.ErrorContains(t, err, `release of auction "bridge"`)
+}
+
 func FuzzAuditAuction(fuzz *testing.F) {
 	f := newTender(fuzz)
 	fuzz.Add(f.exportSets(fuzz, f.signSets()...))

@@ -41,7 +41,7 @@ type BidEvidence struct {
 	// Sealed is the result of bid.Sealed.Bytes. Once the round is due, it is as sensitive as the payload.
 	Sealed  HexBytes         `json:"sealed,omitempty"`
 	Release *network.Release `json:"release,omitempty"`
-	// Auction has the terms of an auction's bid. Its proof replaces Release.
+	// Auction has the terms of an auction's bid. Its proof replaces Release, which is otherwise the auction's.
 	Auction *Auction `json:"auction,omitempty"`
 }
 
@@ -67,11 +67,14 @@ func (e *BidEvidence) Verify(chain *network.Chain) (finding Finding, err error) 
 	if err == nil && e.Inclusion != nil {
 		err = finding.addInclusion(e.Inclusion)
 	}
-	if err == nil && e.Release != nil {
+	if err == nil && e.Release != nil && e.Auction == nil {
 		err = finding.addRelease(entry, e.Release)
 	}
+	if err == nil && e.Release != nil && e.Auction != nil {
+		err = finding.Auction.VerifyRelease(finding.chain.ID, e.Release)
+	}
 	if err == nil && finding.Auction != nil && finding.BidHash != (network.Hash{}) {
-		err = finding.checkAuctionBid()
+		err = finding.checkAuctionBid(e.Release)
 	}
 	if err != nil {
 		return Finding{}, err
@@ -93,7 +96,7 @@ func (e *BidEvidence) findAuctionIdentity() (network.Hash, error) {
 	if e.Inclusion != nil {
 		identities = append(identities, e.Inclusion.AuctionIdentity)
 	}
-	if e.Release != nil {
+	if e.Release != nil && e.Auction == nil {
 		identities = append(identities, network.Hash{})
 	}
 	if identities = slices.Compact(identities); len(identities) > 1 {
@@ -102,16 +105,19 @@ func (e *BidEvidence) findAuctionIdentity() (network.Hash, error) {
 	return cmp.Or(identities...), nil
 }
 
-// checkAuctionBid also opens the sealed bid, if the auction has its proof.
-func (f *Finding) checkAuctionBid() error {
+// checkAuctionBid also opens the sealed bid, if the auction has its proof, or with release, which is verified or nil.
+func (f *Finding) checkAuctionBid(release *network.Release) error {
+	if f.Auction.Proof != nil {
+		release = &f.Auction.Proof.Release
+	}
 	target, err := f.Auction.GetTarget(f.chain.ID, f.Round)
 	if err != nil || f.Sealed == nil {
 		return err
 	}
-	if err := errors.Join(target.CheckBid(f.Sealed), f.Sealed.VerifySignature(f.AuctionIdentity)); err != nil || f.Auction.Proof == nil {
+	if err := errors.Join(target.CheckBid(f.Sealed), f.Sealed.VerifySignature(f.AuctionIdentity)); err != nil || release == nil {
 		return err
 	}
-	return f.openSealedBid(target, f.Auction.Proof.Release.Key)
+	return f.openSealedBid(target, release.Key)
 }
 
 func (f *Finding) addSealedBid(data []byte) (err error) {

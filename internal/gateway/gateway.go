@@ -223,7 +223,7 @@ func (g *gateway) registerAPI() {
 		Anchors: g.anchors, Proofs: g.newProofSource(), Barrier: g.barrier, GetRegistryTime: g.clock.GetTime,
 		Auctions: g.catalog, AuctionLog: g.auctions, GetReleasedLock: g.lockReleaser.GetReleasedThrough,
 	})
-	api.RegisterAuctionProofs(g.runtime, g.locks, g.newLockProofSource())
+	api.RegisterAuctionProofs(g.runtime, g.locks, g.lockReleaser, g.newLockProofSource())
 	if !g.runtime.Config.Gateway.ServeDrand {
 		drandapi.RegisterRefusal(g.runtime.Public)
 		return

@@ -26,7 +26,9 @@ const (
 type GetAuctionProofRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of AuctionSummary.
-	LockNumber    uint64 `protobuf:"varint,1,opt,name=lock_number,json=lockNumber,proto3" json:"lock_number,omitempty"`
+	LockNumber uint64 `protobuf:"varint,1,opt,name=lock_number,json=lockNumber,proto3" json:"lock_number,omitempty"`
+	// Waits only for the release, and omits the attestations, which need the default market.
+	OnlyRelease   bool `protobuf:"varint,2,opt,name=only_release,json=onlyRelease,proto3" json:"only_release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *GetAuctionProofRequest) GetLockNumber() uint64 {
 		return x.LockNumber
 	}
 	return 0
+}
+
+func (x *GetAuctionProofRequest) GetOnlyRelease() bool {
+	if x != nil {
+		return x.OnlyRelease
+	}
+	return false
 }
 
 type GetAuctionProofResponse struct {
@@ -126,10 +135,11 @@ var File_tuvalo_v1_auction_proof_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_auction_proof_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtuvalo/v1/auction_proof.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/gateway.proto\x1a\x17tuvalo/v1/network.proto\"9\n" +
+	"\x1dtuvalo/v1/auction_proof.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/gateway.proto\x1a\x17tuvalo/v1/network.proto\"\\\n" +
 	"\x16GetAuctionProofRequest\x12\x1f\n" +
 	"\vlock_number\x18\x01 \x01(\x04R\n" +
-	"lockNumber\"u\n" +
+	"lockNumber\x12!\n" +
+	"\fonly_release\x18\x02 \x01(\bR\vonlyRelease\"u\n" +
 	"\x17GetAuctionProofResponse\x12&\n" +
 	"\x05proof\x18\x01 \x01(\v2\x10.tuvalo.v1.ProofR\x05proof\x122\n" +
 	"\asharing\x18\x02 \x01(\v2\x18.tuvalo.v1.EndorsedEpochR\asharing2t\n" +

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/auction_proof.proto.
  */
 export const file_tuvalo_v1_auction_proof: GenFile = /*@__PURE__*/
-  fileDesc("Ch10dXZhbG8vdjEvYXVjdGlvbl9wcm9vZi5wcm90bxIJdHV2YWxvLnYxIi0KFkdldEF1Y3Rpb25Qcm9vZlJlcXVlc3QSEwoLbG9ja19udW1iZXIYASABKAQiZQoXR2V0QXVjdGlvblByb29mUmVzcG9uc2USHwoFcHJvb2YYASABKAsyEC50dXZhbG8udjEuUHJvb2YSKQoHc2hhcmluZxgCIAEoCzIYLnR1dmFsby52MS5FbmRvcnNlZEVwb2NoMnQKE0F1Y3Rpb25Qcm9vZlNlcnZpY2USXQoPR2V0QXVjdGlvblByb29mEiEudHV2YWxvLnYxLkdldEF1Y3Rpb25Qcm9vZlJlcXVlc3QaIi50dXZhbG8udjEuR2V0QXVjdGlvblByb29mUmVzcG9uc2UiA5ACAUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z", [file_tuvalo_v1_gateway, file_tuvalo_v1_network]);
+  fileDesc("Ch10dXZhbG8vdjEvYXVjdGlvbl9wcm9vZi5wcm90bxIJdHV2YWxvLnYxIkMKFkdldEF1Y3Rpb25Qcm9vZlJlcXVlc3QSEwoLbG9ja19udW1iZXIYASABKAQSFAoMb25seV9yZWxlYXNlGAIgASgIImUKF0dldEF1Y3Rpb25Qcm9vZlJlc3BvbnNlEh8KBXByb29mGAEgASgLMhAudHV2YWxvLnYxLlByb29mEikKB3NoYXJpbmcYAiABKAsyGC50dXZhbG8udjEuRW5kb3JzZWRFcG9jaDJ0ChNBdWN0aW9uUHJvb2ZTZXJ2aWNlEl0KD0dldEF1Y3Rpb25Qcm9vZhIhLnR1dmFsby52MS5HZXRBdWN0aW9uUHJvb2ZSZXF1ZXN0GiIudHV2YWxvLnYxLkdldEF1Y3Rpb25Qcm9vZlJlc3BvbnNlIgOQAgFCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw", [file_tuvalo_v1_gateway, file_tuvalo_v1_network]);
 
 /**
  * @generated from message tuvalo.v1.GetAuctionProofRequest
@@ -28,6 +28,13 @@ export type GetAuctionProofRequest = Message<"tuvalo.v1.GetAuctionProofRequest">
    * @generated from field: uint64 lock_number = 1;
    */
   lockNumber: bigint;
+
+  /**
+   * Waits only for the release, and omits the attestations, which need the default market.
+   *
+   * @generated from field: bool only_release = 2;
+   */
+  onlyRelease: boolean;
 };
 
 /**
