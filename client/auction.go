@@ -62,6 +62,8 @@ func (a *Auction) getScope() bidScope { return bidScope{a.client, a.Auction} }
 type auctionCache struct {
 	mutex    sync.Mutex
 	auctions map[uint64]cachedAuction
+	// queries are those that bids need, by the auction's number.
+	queries map[uint64]*sharedQuery[*Auction]
 	// cutoffMargin is the time.Duration of the last answer.
 	cutoffMargin atomic.Int64
 }
@@ -76,6 +78,18 @@ func (c *auctionCache) getAuction(number uint64) (_ *Auction, age time.Duration)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.auctions[number].Auction, time.Since(c.auctions[number].fetchedAt)
+}
+
+func (c *auctionCache) getQuery(number uint64) *sharedQuery[*Auction] {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queries == nil || len(c.queries) > auction.MaxPendingCount {
+		c.queries = map[uint64]*sharedQuery[*Auction]{}
+	}
+	if c.queries[number] == nil {
+		c.queries[number] = new(sharedQuery[*Auction])
+	}
+	return c.queries[number]
 }
 
 // addAuction refuses a history that is shorter than a known one.
@@ -96,6 +110,10 @@ func (c *auctionCache) addAuction(added *Auction, known *Auction) error {
 
 // GetAuction returns the current version of the market's auction with name, or ErrUnknownAuction.
 func (c *Client) GetAuction(ctx context.Context, name string) (*Auction, error) {
+	if c.auctionWaits.queries.Acquire(ctx, 1) != nil {
+		return nil, fmt.Errorf("get auction %.80q: %w", name, context.Cause(ctx))
+	}
+	defer c.auctionWaits.queries.Release(1)
 	return c.fetchAuction(ctx, callPlan{}, &tuvalov1.GetAuctionRequest{Name: name}, nil)
 }
 
@@ -199,10 +217,13 @@ func (c *Client) fetchAuctionPage(ctx context.Context, request *tuvalov1.ListAuc
 }
 
 // WaitChange returns the next version of the auction, or its lock. It returns a locked or cancelled auction at once.
+// A client's first 8 concurrent waits see a change at once. The others share a query, and see it about a second later.
 func (a *Auction) WaitChange(ctx context.Context) (*Auction, error) {
 	if !a.IsPending() {
 		return a, nil
 	}
+	release := a.waitPollable(ctx)
+	defer release()
 	// The verified history shows that the auction exists, so no subset of the gateways may deny it.
 	plan := callPlan{dueAt: a.client.genesis.GetTriggerTime(a.ChangeDeadline), refusalCount: math.MaxInt}
 	return a.client.fetchAuction(ctx, plan, &tuvalov1.GetAuctionRequest{Name: a.Name, KnownVersion: a.Version}, a)
@@ -249,18 +270,43 @@ func (a *Auction) WaitProof(ctx context.Context) (*Auction, error) {
 	return &Auction{Auction: opened, IncompleteClosingRounds: locked.IncompleteClosingRounds, client: c}, nil
 }
 
+// WaitRelease is WaitLock, but returns the auction's verified key and signature. Unlike WaitProof, it does not need the default market.
+func (a *Auction) WaitRelease(ctx context.Context) (network.Release, error) {
+	locked, err := a.WaitLock(ctx)
+	if err != nil {
+		return network.Release{}, err
+	}
+	c, request := a.client, &tuvalov1.GetAuctionProofRequest{LockNumber: locked.LockNumber, OnlyRelease: true}
+	plan := callPlan{listNodes: c.nodes.listGateways, dueAt: c.genesis.GetTriggerTime(locked.OpeningRound), refusalCount: math.MaxInt}
+	release, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (network.Release, error) {
+		response, err := gateway.auctionProofs.GetAuctionProof(ctx, connect.NewRequest(request))
+		if err != nil {
+			return network.Release{}, err
+		}
+		release, err := decodeAnswer((*convert.Reader).ReadRelease, response.Msg.GetProof().GetRelease())
+		if err != nil {
+			return release, err
+		}
+		return release, markInvalid(locked.VerifyRelease(c.GetChain().ID, &release))
+	})
+	if err != nil {
+		return release, fmt.Errorf("get the release of auction %q: %w", a.Name, err)
+	}
+	return release, nil
+}
+
 // FindClosingRound returns the closing round for a new bid. It asks a gateway if the newest known version is about to close,
-// and at each call if that version is halted or past its cutoff.
+// and at each call if that version is halted or past its cutoff. Concurrent calls share their queries.
 // It fails with a *RefusalError if the auction is halted or cancelled. The round has passed if the auction has closed.
 func (a *Auction) FindClosingRound(ctx context.Context) (_ network.Round, err error) {
-	c := a.client
-	current, age := c.auctions.getAuction(a.Number)
-	isUnknown := current == nil || current.Identity != a.Identity
-	if isUnknown {
-		current = a
-	}
-	if isUnknown || current.isStale(age) {
-		if current, err = c.fetchAuction(ctx, callPlan{}, &tuvalov1.GetAuctionRequest{Name: a.Name, SkipUndecidedCheck: true}, current); err != nil {
+	current, isUsable := a.findUsableVersion()
+	if !isUsable {
+		// Only a query that has started after this call can justify a refusal.
+		current, err = a.client.auctions.getQuery(a.Number).fetchResult(ctx, time.Now(), a.findUsableVersion, func(ctx context.Context) (*Auction, error) {
+			known, _ := a.findUsableVersion()
+			return a.client.fetchAuction(ctx, callPlan{}, &tuvalov1.GetAuctionRequest{Name: a.Name, SkipUndecidedCheck: true}, known)
+		})
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -273,6 +319,15 @@ func (a *Auction) FindClosingRound(ctx context.Context) (_ network.Round, err er
 		return 0, &RefusalError{Reason: ErrAuctionCancelled, Message: fmt.Sprintf("%q takes no bid", a.Name)}
 	}
 	return current.GetClosingRound(), nil
+}
+
+// findUsableVersion returns the newest known version, and whether a bid can be sealed to it without a query.
+func (a *Auction) findUsableVersion() (*Auction, bool) {
+	current, age := a.client.auctions.getAuction(a.Number)
+	if current == nil || current.Identity != a.Identity {
+		return a, false
+	}
+	return current, !current.isStale(age)
 }
 
 // isStale reports whether a bid needs a later answer than this version, which was received age ago.
@@ -311,7 +366,7 @@ func (a *Auction) LookupBid(ctx context.Context, trader ed25519.PrivateKey, id b
 // CheckInclusion is that of Client, for the bids that name closingRound.
 func (a *Auction) CheckInclusion(ctx context.Context, closingRound network.Round, bidHash network.Hash) (included bool, _ *proof.Inclusion, _ error) {
 	// The schedule does not reach a distant closing round yet, and is polled for.
-	wakeup.Sleep(ctx, a.client.triggers.estimateTimeUntilDue(a.client.genesis, closingRound)-watchHorizon)
+	wakeup.Sleep(ctx, a.client.measureTimeUntilDue(ctx, closingRound)-watchHorizon)
 	return a.getScope().checkInclusion(ctx, closingRound, bidHash)
 }
 

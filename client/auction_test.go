@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -19,6 +20,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -40,11 +43,18 @@ type mockAuctions struct {
 	answerCommand func(context.Context) *tuvalov1.AuctionRefusal
 	isUndecided   bool
 	cutoffMargin  time.Duration
+	// queryCount counts the calls of GetAuction and ListAuctions. Each waits for beforeQuery, if that is set.
+	queryCount  atomic.Int32
+	beforeQuery atomic.Pointer[func(_ context.Context, knownVersion uint64)]
 }
 
 // startMockAuctions has the auctions "bridge" and "tunnel". Both close at round 1,000 and open at round 1,100, which have passed.
 func startMockAuctions(t *testing.T) *mockAuctions {
-	m := &mockAuctions{mockNetwork: startMockNetwork(t, nil, 0)}
+	return serveMockAuctions(t, startMockNetwork(t, nil, 0))
+}
+
+func serveMockAuctions(t *testing.T, served *mockNetwork) *mockAuctions {
+	m := &mockAuctions{mockNetwork: served}
 	m.log = auctiontest.New(t, m.Network)
 	m.log.CommitCommands(2, m.log.NewCreate("bridge", 1000, 1100), m.log.NewCreate("tunnel", 1000, 1100))
 	mux := http.NewServeMux()
@@ -83,8 +93,33 @@ func (m *mockAuctions) takeAnswer(name string) [][]byte {
 	return answer
 }
 
-func (m *mockAuctions) GetAuction(_ context.Context, request *connect.Request[tuvalov1.GetAuctionRequest],
+func (m *mockAuctions) recordQuery(ctx context.Context, knownVersion uint64) {
+	m.queryCount.Add(1)
+	if beforeQuery := m.beforeQuery.Load(); beforeQuery != nil {
+		(*beforeQuery)(ctx, knownVersion)
+	}
+}
+
+func (m *mockAuctions) ListAuctions(ctx context.Context, request *connect.Request[tuvalov1.ListAuctionsRequest],
+) (*connect.Response[tuvalov1.ListAuctionsResponse], error) {
+	m.recordQuery(ctx, 0)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	response := &tuvalov1.ListAuctionsResponse{}
+	for listed := range m.log.State.ListAuctions(auction.Number(request.Msg.GetAfterNumber())) {
+		if listed.IsPending() || !request.Msg.GetOnlyPending() {
+			response.Auctions = append(response.Auctions, &tuvalov1.AuctionSummary{
+				Name: listed.Name, Number: uint64(listed.Number), Identity: listed.Identity[:], Version: listed.Version,
+				Status: tuvalov1.AuctionStatus_AUCTION_STATUS_SCHEDULED, ClosingRounds: []uint64{uint64(listed.GetClosingRound())},
+			})
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (m *mockAuctions) GetAuction(ctx context.Context, request *connect.Request[tuvalov1.GetAuctionRequest],
 ) (*connect.Response[tuvalov1.GetAuctionResponse], error) {
+	m.recordQuery(ctx, request.Msg.GetKnownVersion())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return connect.NewResponse(&tuvalov1.GetAuctionResponse{
@@ -290,4 +325,68 @@ func TestSealingFollowsAPostponementAtOnceAfterTheKnownCutoff(t *testing.T) {
 	closingRound, err := tender.FindClosingRound(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, tender.GetClosingRound()+500, closingRound)
+}
+
+func TestConcurrentBidsShareTheirQueriesOfTheAuction(t *testing.T) {
+	const callCount = 1000
+	m := startMockAuctions(t)
+	m.updateLog(func() { m.cutoffMargin = network.MaxCutoffMargin })
+	tender := m.createAuction(t, network.MaxCutoffMargin-time.Second)
+	m.changeTender(auction.ActionHalt, 0, 0)
+	var started, calls sync.WaitGroup
+	started.Add(callCount)
+	m.beforeQuery.Store(new(func(context.Context, uint64) { started.Wait() }))
+	for range callCount {
+		calls.Go(func() {
+			started.Done()
+			_, err := tender.FindClosingRound(t.Context())
+			assert.ErrorIs(t, err, client.ErrAuctionHalted)
+		})
+	}
+	calls.Wait()
+	require.Less(t, int(m.queryCount.Load()), callCount/10)
+}
+
+func TestManyWaitsForAnAuctionHoldFewLongPolls(t *testing.T) {
+	const waitCount = 200
+	m := startMockAuctions(t)
+	tender := m.createAuction(t, time.Hour)
+	changed := make(chan struct{})
+	var pollCount, listCount atomic.Int32
+	m.beforeQuery.Store(new(func(ctx context.Context, knownVersion uint64) {
+		if knownVersion == 0 {
+			listCount.Add(1)
+			return
+		}
+		pollCount.Add(1)
+		defer pollCount.Add(-1)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}))
+	var waits sync.WaitGroup
+	for range waitCount {
+		waits.Go(func() {
+			_, err := tender.WaitLock(t.Context())
+			assert.ErrorIs(t, err, client.ErrAuctionCancelled)
+		})
+	}
+	wait.Until(t, wait.NewCheck("two lists, or a poll of each wait", func() bool { return listCount.Load() >= 4 || pollCount.Load() >= waitCount }))
+	assert.Less(t, int(pollCount.Load()), waitCount/2)
+	m.changeTender(auction.ActionCancel, 0, 0)
+	close(changed)
+	waits.Wait()
+}
+
+// The mock network has triggered round 7, an hour before the local clock would.
+func TestSlowClockDoesNotDelayTheCheckOfAClosedAuction(t *testing.T) {
+	m := serveMockAuctions(t, startMockNetworkAt(t, time.Now().Add(time.Hour), nil, 0))
+	m.updateLog(func() { m.log.CommitCommands(3, m.log.NewCreate("tender", 6, 1100)) })
+	ctx := devnettest.NewContext(t)
+	tender, err := m.client.GetAuction(ctx, "tender")
+	require.NoError(t, err)
+	closed, err := tender.WaitClose(ctx, 6)
+	require.NoError(t, err)
+	require.Equal(t, tender.Version, closed.Version)
 }

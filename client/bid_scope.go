@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -29,10 +30,16 @@ func (c *Client) fetchScope(ctx context.Context, sealed *bid.Sealed) (bidScope, 
 }
 
 func (c *Client) fetchAuctionScope(ctx context.Context, number uint64) (bidScope, error) {
-	if known, _ := c.auctions.getAuction(number); known != nil {
+	findCached := func() (*Auction, bool) {
+		known, _ := c.auctions.getAuction(number)
+		return known, known != nil
+	}
+	if known, found := findCached(); found {
 		return known.getScope(), nil
 	}
-	found, err := c.FindAuction(ctx, number)
+	found, err := c.auctions.getQuery(number).fetchResult(ctx, time.Now(), findCached, func(ctx context.Context) (*Auction, error) {
+		return c.FindAuction(ctx, number)
+	})
 	if err != nil {
 		return bidScope{}, err
 	}

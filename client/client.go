@@ -95,6 +95,7 @@ type Client struct {
 	bidHashes        bidHashCache
 	settlements      settlements
 	auctions         auctionCache
+	auctionWaits     auctionWaits
 	triggers         triggerTracker
 	cutoffs          cutoffTracker
 	latency          submitLatencies
@@ -138,6 +139,7 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 	c := &Client{genesis: genesis, options: options, submissions: make(chan *submission, maxQueuedBids)}
 	c.triggers.querying, c.triggers.sendMargin = semaphore.NewWeighted(1), options.getSendMargin()
 	c.schedule.fetching, c.cutoffs.querying = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	c.auctionWaits.polls, c.auctionWaits.queries = semaphore.NewWeighted(maxAuctionPolls), semaphore.NewWeighted(maxAuctionQueries)
 	c.latency.gateways = map[*endpoint]gatewayLatency{}
 	c.sealers.sealers = map[bid.Target]func() (*bid.Sealer, error){}
 	c.getKeyPool = sync.OnceValue(c.startKeyPool)
