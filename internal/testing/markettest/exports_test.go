@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
@@ -128,4 +129,17 @@ func TestSlowExportDoesNotDelayOtherPendingRounds(t *testing.T) {
 			return err
 		})
 	}
+}
+
+func TestKeptBidOfAnAuctionIsCheckedWhileTheDefaultMarketIsDown(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startTwoMarkets(t)
+	requireSuccess(t, cluster, "auction create bridge --close +%d --market bonds --key exchange.key", 20*time.Second/cluster.Genesis.GetPeriod())
+	receipt, err := runCommand(t, cluster, "1250", "bid submit --auction bridge --market bonds --key trader.key --json --keep-sealed")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(cluster.Join("receipt.json"), []byte(receipt), 0o600))
+	gateway.Kill()
+	evidence := requireSuccess(t, cluster, "bid check receipt.json --market bonds --json")
+	require.NoError(t, os.WriteFile(cluster.Join("check.json"), []byte(evidence), 0o600))
+	require.Contains(t, requireSuccess(t, cluster, "verify check.json --market bonds"), `it opens to "1250"`)
 }
