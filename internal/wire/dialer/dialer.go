@@ -121,6 +121,9 @@ func raceAddresses(
 			started = append(started, ip)
 			attempts.Go(func() {
 				conn, err := connect(ctx, ip)
+				if err == nil {
+					err = target.trackConnection(pending, ip, conn)
+				}
 				select {
 				case results <- attempt{ip, conn, err}:
 				case <-ctx.Done():

@@ -224,6 +224,37 @@ func TestFallbackNameserverCannotOverruleTheFirst(t *testing.T) {
 	}
 }
 
+func TestConnectionToAFallbackAddressEndsUnlessTheFirstNameserverConfirmsIt(t *testing.T) {
+	const privateDelay = 700 * time.Millisecond
+	for name, test := range map[string]struct {
+		privateIP string
+		roundTrip time.Duration
+	}{
+		"confirmed":           {liveIP, 0},
+		"refuted":             {refusingIP, 0},
+		"refuted in the dial": {refusingIP, privateDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				private := &fakeNetwork{records: []string{test.privateIP}, getDelay: newConstantDelay(privateDelay), roundTrip: test.roundTrip}
+				public := &fakeNetwork{records: []string{liveIP}, getDelay: newConstantDelay(0)}
+				d := New(nil)
+				d.connect, d.resolve = private.connect, func(ctx context.Context, name string, q query) ([]netip.Addr, error) {
+					if q.skippedCount > 0 {
+						return public.resolve(ctx, name, q)
+					}
+					return private.resolve(ctx, name, q)
+				}
+				conn, err := d.DialContext(t.Context(), "tcp", "node.test:7400")
+				if time.Sleep(lookupTimeout); err == nil {
+					err = conn.SetDeadline(time.Time{})
+				}
+				require.Equal(t, test.privateIP == liveIP, err == nil, "the connection's error is %v", err)
+			})
+		})
+	}
+}
+
 func TestNameThatTheFirstNameserverDeniesKeepsNoFallbackAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		private, public := &fakeNetwork{getDelay: newConstantDelay(time.Second)}, &fakeNetwork{records: []string{liveIP}, getDelay: newConstantDelay(0)}

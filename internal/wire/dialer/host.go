@@ -2,6 +2,7 @@ package dialer
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -27,6 +28,8 @@ type lookup struct {
 	signalAnswer func()
 	// fallback lists the addresses that the host has only from a fallback nameserver.
 	fallback []netip.Addr
+	// fallbackConns has the connections to those, which would otherwise outlast a refuted address in a pool.
+	fallbackConns map[net.Conn]netip.Addr
 }
 
 func (l *lookup) isDone() bool {
@@ -72,7 +75,7 @@ func (h *host) addAddresses(resolved []netip.Addr) (added []netip.Addr) {
 func (h *host) addFallback(resolved []netip.Addr) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.pending.fallback = h.addAddresses(resolved)
+	h.pending.fallback, h.pending.fallbackConns = h.addAddresses(resolved), map[net.Conn]netip.Addr{}
 	h.pending.signalAnswer()
 }
 
@@ -85,10 +88,30 @@ func (h *host) finishLookup(resolved []netip.Addr, err error) {
 		return !slices.Contains(resolved, ip) && (err == nil || slices.Contains(h.pending.fallback, ip))
 	})
 	h.addAddresses(resolved)
+	for conn, ip := range h.pending.fallbackConns {
+		if !slices.Contains(resolved, ip) {
+			conn.Close()
+		}
+	}
 	h.pending.err = err
 	close(h.pending.done)
 	h.pending.signalAnswer()
 	h.pending = nil
+}
+
+// trackConnection closes conn, now or when source ends, if ip is a fallback address of that lookup and the first nameserver refutes it.
+func (h *host) trackConnection(source *lookup, ip netip.Addr, conn net.Conn) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch {
+	case !slices.Contains(source.fallback, ip):
+	case !source.isDone():
+		source.fallbackConns[conn] = ip
+	case !slices.Contains(h.addresses, ip):
+		conn.Close()
+		return fmt.Errorf("only a fallback nameserver has returned the address %s", ip)
+	}
+	return nil
 }
 
 // selectAddress returns the first address that is not in started. It alternates the
