@@ -203,8 +203,10 @@ func (c *checker) checkAuctionEnd(auction *Auction) {
 		c.report("auction_outside_terms", "auction %s opens at round %d, expected %d to %d", auction.Name, lock.OpeningRound, auction.EarliestRound, auction.LatestRound)
 	default:
 		const duration = ReleaseDeadline + OpeningDeadline
+		// Only the lock needs a leader.
+		leaderOutages := slices.DeleteFunc(slices.Clone(c.LeaderOutages), func(outage Outage) bool { return outage.Start > lock.AnsweredAt })
 		measureExcess := func(receivedAt Instant, markets ...*History) time.Duration {
-			outages := sortOutages(append(listOpeningOutages(markets...), c.LeaderOutages...))
+			outages := sortOutages(append(listOpeningOutages(markets...), leaderOutages...))
 			return receivedAt.Sub(skipOutages(outages, c.GetTriggerTime(lock.OpeningRound), duration).Add(duration)).Round(time.Millisecond)
 		}
 		if excess := measureExcess(auction.Opening.ReceivedAt, c.History); excess > 0 {

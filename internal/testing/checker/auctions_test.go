@@ -88,6 +88,9 @@ func TestEachAuctionCheckFindsItsMutation(t *testing.T) {
 		{"", func(h *History, opened, _ *Auction) {
 			h.LeaderOutages, opened.Opening.ReceivedAt = []Outage{{Start: h.GetTriggerTime(49), End: h.GetTriggerTime(62)}}, h.GetTriggerTime(67)
 		}},
+		{"late_auction_opening", func(h *History, opened, _ *Auction) {
+			h.LeaderOutages, opened.Opening.ReceivedAt = []Outage{{Start: h.GetTriggerTime(52), End: h.GetTriggerTime(62)}}, h.GetTriggerTime(67)
+		}},
 		{"suspended_auction_bid", func(h *History, opened, _ *Auction) {
 			opened.Changes[1].IsHalt, opened.Bids[0].SentAt = true, h.GetTriggerTime(7)
 		}},
