@@ -18,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/client/session"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -345,6 +346,34 @@ func TestConcurrentBidsShareTheirQueriesOfTheAuction(t *testing.T) {
 	}
 	calls.Wait()
 	require.Less(t, int(m.queryCount.Load()), callCount/10)
+}
+
+func TestQueuedBidsOfASessionShareTheirQueriesOfAHaltedAuction(t *testing.T) {
+	const bidCount = 500
+	m := startMockAuctions(t)
+	tender := m.createAuction(t, time.Hour)
+	m.changeTender(auction.ActionHalt, 0, 0)
+	halted, err := tender.WaitChange(t.Context())
+	require.NoError(t, err)
+	bids, err := session.Open(m.client, m.trader, session.Options{Auction: halted})
+	require.NoError(t, err)
+	defer bids.Close()
+	queued := make(chan struct{})
+	m.beforeQuery.Store(new(func(context.Context, uint64) { <-queued }))
+	var waits []func() (session.Result, error)
+	for range bidCount {
+		waits = append(waits, bids.Submit(t.Context(), session.Bid{}).Wait)
+	}
+	close(queued)
+	for _, waitForResult := range waits {
+		_, err := waitForResult()
+		require.ErrorIs(t, err, client.ErrAuctionHalted)
+	}
+	require.Less(t, int(m.queryCount.Load()), bidCount/10)
+
+	m.changeTender(auction.ActionCancel, 0, 0)
+	_, err = bids.Submit(t.Context(), session.Bid{}).Wait()
+	require.ErrorIs(t, err, client.ErrAuctionCancelled, "a later bid needs a later query")
 }
 
 func TestManyWaitsForAnAuctionHoldFewLongPolls(t *testing.T) {

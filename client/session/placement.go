@@ -2,7 +2,9 @@ package session
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -14,6 +16,7 @@ type placement struct {
 	selector     RoundSelector
 	number       uint64
 	pendingCount int
+	queuedAt     time.Time
 	// appended is closed once the bid and its predecessors have their positions in the journal.
 	appended chan struct{}
 
@@ -32,6 +35,7 @@ type placement struct {
 // its round, and after all whose round a repeated call may select anew. A slow seal for another round number does not delay it.
 func (s *Session) placeBids(rounds roundResolver) {
 	var lastRelative chan struct{}
+	closingRounds := closingRoundResolver{auction: s.auction}
 	lastOfRound, sweepCount := map[network.Round]chan struct{}{}, MaxPendingBids
 	for p := range s.placements {
 		if p.err = context.Cause(p.ctx); p.err == nil {
@@ -39,7 +43,7 @@ func (s *Session) placeBids(rounds roundResolver) {
 			p.err = s.checkJournal(p.ctx)
 		}
 		if p.round = p.selector.number; p.err == nil && s.auction != nil {
-			p.round, p.err = s.auction.FindClosingRound(p.ctx)
+			p.round, p.err = closingRounds.resolveRound(p.ctx, p.queuedAt)
 		} else if p.err == nil {
 			p.round, p.err = rounds.resolveRound(p.ctx, p.selector, p.pendingCount)
 		}
@@ -53,6 +57,28 @@ func (s *Session) placeBids(rounds roundResolver) {
 		}
 		close(p.placed)
 	}
+}
+
+// closingRoundResolver lets queued bids share one result. For a halted or closed auction, each call of FindClosingRound is a round trip.
+type closingRoundResolver struct {
+	auction *client.Auction
+	// startedAt is that of the latest call that has returned a round or a refusal.
+	startedAt time.Time
+	round     network.Round
+	refusal   error
+}
+
+// resolveRound returns the result of a call that has started after queuedAt, and so shows every change that was acknowledged before the bid.
+func (r *closingRoundResolver) resolveRound(ctx context.Context, queuedAt time.Time) (network.Round, error) {
+	if r.startedAt.After(queuedAt) {
+		return r.round, r.refusal
+	}
+	startedAt := time.Now()
+	round, err := r.auction.FindClosingRound(ctx)
+	if _, isRefusal := errors.AsType[*client.RefusalError](err); err == nil || isRefusal && ctx.Err() == nil {
+		r.startedAt, r.round, r.refusal = startedAt, round, err
+	}
+	return round, err
 }
 
 func isClosed(channel chan struct{}) bool {

@@ -24,7 +24,8 @@ const (
 func (s *Session) prepareNewBid(ctx context.Context, added record, request Bid) func() (Result, error) {
 	added.number = s.index.takeNumber()
 	payload, p := bytes.Clone(request.Payload), &placement{
-		ctx: ctx, selector: request.Round, number: added.number, pendingCount: len(s.pendingSlots), appended: make(chan struct{}), placed: make(chan struct{}),
+		ctx: ctx, selector: request.Round, number: added.number, pendingCount: len(s.pendingSlots), queuedAt: time.Now(),
+		appended: make(chan struct{}), placed: make(chan struct{}),
 	}
 	s.placements <- p
 	return func() (Result, error) {
