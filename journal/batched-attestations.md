@@ -53,7 +53,7 @@ A flag in the gateways' log would have kept older trading clients working. But t
 ## What it costs
 
 - A proof is ready up to 3.1 s later. If releases stop inside a batch, its rounds have their threshold signature and anchor but no proof until releases resume.
-  If they never do, as when the committee is lost, up to 31 rounds stay without one.
+  If they never do, as when the committee is lost, up to 31 rounds stay without one. [That was fixed later](bugs/unfinished-batch-had-no-proofs.md).
 - Clients from before version 2 cannot verify the roster, and stop.
 - A proof's signers are the first threshold for the batch, not the earliest for each round. The median can be later by the spread of the keypers' times.
 - An exported attestation has about 195 more bytes.

@@ -29,6 +29,8 @@ const (
 	// releaseTimeout bounds the wait for a release or schedule entry that the node has to fetch.
 	releaseTimeout = 100 * time.Millisecond
 	callTimeout    = 3 * time.Second
+	// stallDelay is how late a release must be before the prefixes of unfinished batches are archived.
+	stallDelay = time.Second
 )
 
 // Releases is the part of releasedriver.Releaser that the archive uses.
@@ -53,6 +55,7 @@ type Rosters interface {
 // Log is a bidlog.Log, or its bidlog.LockAttestations.
 type Log interface {
 	AddAttestations(context.Context, []bidlog.RoundAttestation) error
+	AcceptsPrefixes() bool
 	ReadAttestations(first network.Round, count int) ([][]network.Attestation, error)
 	MayHaveLostProof(round network.Round, threshold int) (bool, error)
 	WatchAttestations() <-chan struct{}
@@ -86,6 +89,8 @@ type Archive struct {
 	inbox inbox
 	// overdueAt is when this gateway, as a follower, last found a proof overdue.
 	overdueAt atomic.Pointer[time.Time]
+	// isStalled is set while the releases have stopped and the log accepts prefixes of batches.
+	isStalled atomic.Bool
 }
 
 // New returns an Archive. Its owner runs RunCommitter and RunPuller.
@@ -107,7 +112,8 @@ func (a *Archive) queueAttestation(keyper network.Identity, round network.Round,
 	if a.inbox[keyper] == nil {
 		a.inbox[keyper] = map[network.Round]network.Attestation{}
 	}
-	if len(a.inbox[keyper]) < maxInboxRounds {
+	queued, isQueued := a.inbox[keyper][round]
+	if isQueued && attestation.Batch.GetRoundCount() >= queued.Batch.GetRoundCount() || !isQueued && len(a.inbox[keyper]) < maxInboxRounds {
 		a.inbox[keyper][round] = attestation
 	}
 }
@@ -127,6 +133,7 @@ func (a *Archive) RunCommitter(ctx context.Context) error {
 	ticker := time.NewTicker(commitInterval)
 	defer ticker.Stop()
 	var releasedThrough network.Round
+	releasedAt := time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -137,7 +144,10 @@ func (a *Archive) RunCommitter(ctx context.Context) error {
 		if err := a.commitInbox(ctx, a.takeInbox(releasedThrough)); err != nil && ctx.Err() == nil {
 			a.Logger.Debug("attestations not committed; they will be pulled", "error", err)
 		}
-		releasedThrough = a.Releases.GetReleasedThrough()
+		if latest := a.Releases.GetReleasedThrough(); latest != releasedThrough {
+			releasedThrough, releasedAt = latest, time.Now()
+		}
+		a.isStalled.Store(time.Since(releasedAt) > a.Rosters.GetChain().Genesis.GetPeriod()+stallDelay && a.Log.AcceptsPrefixes())
 	}
 }
 
@@ -165,6 +175,9 @@ func (a *Archive) takeInbox(releasedThrough network.Round) map[network.Round]map
 	return rounds
 }
 
-func containsKeyper(attestations []network.Attestation, index int) bool {
-	return slices.ContainsFunc(attestations, func(attestation network.Attestation) bool { return int(attestation.Keyper) == index })
+// containsKeyper reports whether the keyper at index has an attestation of at least roundCount rounds among those of one batch.
+func containsKeyper(attestations []network.Attestation, index, roundCount int) bool {
+	return slices.ContainsFunc(attestations, func(attestation network.Attestation) bool {
+		return int(attestation.Keyper) == index && attestation.Batch.GetRoundCount() >= roundCount
+	})
 }

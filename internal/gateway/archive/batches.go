@@ -7,12 +7,15 @@ import (
 )
 
 // The keypers attest batches of rounds, which have one round unless the epoch's roster has network.BatchedProofVersion.
-// The schedule alone fixes the batches, so all rounds of one have the same signers, in the same order.
-// The inbox and the log hold the attestations of a batch under its first round, and none under the others.
+// The schedule alone fixes the batches. The inbox and the log hold the attestations of a batch under its first round, and none under the others.
+//
+// After each release a keyper also attests the prefix of the batch that it holds. The inbox keeps its longest one, unverified,
+// and the log gets that only if the releases stop. A round's proof is the first threshold of the attestations that cover it.
 
-// findLastBatchEnd returns the last round up to round that ends a batch. Later rounds can have no proof before another release.
+// findLastBatchEnd returns the last round up to round that ends a batch, or round while the releases have stopped.
+// Later rounds can have no proof yet.
 func (a *Archive) findLastBatchEnd(ctx context.Context, round network.Round) (network.Round, error) {
-	if first, _ := a.Schedule.GetScheduledRange(); round == 0 || round < first {
+	if first, _ := a.Schedule.GetScheduledRange(); round == 0 || round < first || a.isStalled.Load() {
 		return round, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)

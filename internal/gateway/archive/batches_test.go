@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,10 +19,17 @@ import (
 // The rounds from firstBatchedRound on have proof version 2, so the batches are 6 to 8, 9 to 16, 17 to 24 and so on.
 const testBatchSize, firstBatchedRound = 8, 6
 
-type batchFixture struct{ fixture }
+type batchFixture struct {
+	fixture
+	releasedThrough atomic.Uint64
+}
+
+func (f *batchFixture) GetReleasedThrough() network.Round {
+	return network.Round(f.releasedThrough.Load())
+}
 
 func (f *batchFixture) WaitRelease(ctx context.Context, round network.Round) (network.Release, error) {
-	if round > f.releasedThrough {
+	if round > f.GetReleasedThrough() {
 		<-ctx.Done()
 		return network.Release{}, ctx.Err()
 	}
@@ -60,14 +68,15 @@ func (f *batchFixture) FetchAttestations(ctx context.Context, identity network.I
 	for round := first; round < first+network.Round(count); round++ {
 		entry, _ := f.FetchEntry(ctx, round)
 		if batchFirst, batchLast := entry.GetBatch(round, testBatchSize); batchFirst == round && f.holds(keyper, round) {
-			fetched[round] = f.attestBatch(keyper, round, batchLast)
+			fetched[round] = f.attestBatch(keyper, round, min(batchLast, f.GetReleasedThrough()))
 		}
 	}
 	return fetched, nil
 }
 
 func startBatchFixture(t *testing.T, releasedThrough network.Round, holds func(int, network.Round) bool) *batchFixture {
-	f := &batchFixture{fixture{Cluster: bidlogtest.NewCluster(t), releasedThrough: releasedThrough, holds: holds}}
+	f := &batchFixture{fixture: fixture{Cluster: bidlogtest.NewCluster(t), holds: holds}}
+	f.releasedThrough.Store(uint64(releasedThrough))
 	f.ActiveFormat = bidlog.BatchFormat
 	f.archive = New(Config{
 		Log: f.Leader.Log, Releases: f, Schedule: f, Rosters: f, AttestationID: f.Chain.ID, BatchSize: testBatchSize, Logger: slog.New(slog.DiscardHandler),

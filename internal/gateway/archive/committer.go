@@ -20,7 +20,7 @@ const maxCommandAttestations = 4096
 // The attestations of maxVerifiedTogether rounds share the work on their keys, and their tables still fit a core's cache.
 const maxVerifiedTogether = 16
 
-// pendingRound holds the unverified attestations of one batch that the archive lacks.
+// pendingRound holds the unverified attestations of one batch, or of one of its prefixes, that the archive lacks.
 type pendingRound struct {
 	batch     *network.ReleaseBatch
 	committee *network.Roster
@@ -50,9 +50,7 @@ func (a *Archive) commitInbox(ctx context.Context, inbox map[network.Round]map[n
 			a.Logger.Debug("attestations not verified", "round", round, "error", err)
 			break
 		}
-		if pending != nil {
-			rounds = append(rounds, pending)
-		}
+		rounds = append(rounds, pending...)
 	}
 	slices.Reverse(rounds)
 	v := &verifier{attestationID: a.AttestationID}
@@ -62,9 +60,10 @@ func (a *Archive) commitInbox(ctx context.Context, inbox map[network.Round]map[n
 	return a.commitRounds(ctx, v, rounds, func(committee *network.Roster) int { return len(committee.Keypers) })
 }
 
-// loadRound returns nil if round starts no batch, or one that has not ended. It queues the attestations of the latter again.
+// loadRound returns one element for each round count among queued, in ascending order, and none if round starts no batch.
+// It queues an attestation again while its last round is not released, and a prefix until the releases stop or the batch has its proof.
 func (a *Archive) loadRound(ctx context.Context, round network.Round, queued map[network.Identity]network.Attestation,
-) (*pendingRound, error) {
+) (rounds []*pendingRound, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
 	entry, err := a.Schedule.FetchEntry(ctx, round)
@@ -75,34 +74,40 @@ func (a *Archive) loadRound(ctx context.Context, round network.Round, queued map
 	if first != round {
 		return nil, nil
 	}
-	// A wait would let a lying keyper hold up every earlier batch.
-	if last > max(round, a.Releases.GetReleasedThrough()) {
-		for _, member := range entry.Epoch.Roster.Keypers {
-			if attestation, isQueued := queued[member.Identity]; isQueued {
-				a.queueAttestation(member.Identity, round, attestation)
-			}
-		}
-		return nil, nil
-	}
-	batch, err := a.waitBatch(ctx, first, last)
-	if err != nil {
-		return nil, err
-	}
 	archived, err := a.Log.ReadAttestations(round, 1)
 	if err != nil {
 		return nil, err
 	}
-	pending := &pendingRound{batch: batch, committee: entry.Epoch.Roster, validCount: len(archived[0])}
-	for index, member := range pending.committee.Keypers {
+	committee, batchSize := entry.Epoch.Roster, int(last-first)+1
+	needsPrefixes := batchSize > 1 && a.Log.AcceptsPrefixes() && len(bidlog.FindSigners(archived[0], batchSize-1)) < committee.Threshold
+	releasedThrough, byRoundCount := max(round, a.Releases.GetReleasedThrough()), map[int][]network.Attestation{}
+	for index, member := range committee.Keypers {
 		attestation, isQueued := queued[member.Identity]
-		if isQueued && int(attestation.Keyper) == index && !containsKeyper(archived[0], index) {
-			pending.queued = append(pending.queued, attestation)
+		roundCount := attestation.Batch.GetRoundCount()
+		isPrefix := roundCount < batchSize
+		switch {
+		case !isQueued || int(attestation.Keyper) != index || roundCount == 0 || roundCount > batchSize:
+		case isPrefix && !needsPrefixes || containsKeyper(archived[0], index, roundCount):
+		// A wait for a release would let a lying keyper hold up every earlier batch.
+		case round+network.Round(roundCount)-1 > releasedThrough || isPrefix && !a.isStalled.Load():
+			a.queueAttestation(member.Identity, round, attestation)
+		default:
+			byRoundCount[roundCount] = append(byRoundCount[roundCount], attestation)
 		}
 	}
-	slices.SortFunc(pending.queued, func(left, right network.Attestation) int {
-		return left.GetHeldAt().Compare(right.GetHeldAt())
-	})
-	return pending, nil
+	for _, roundCount := range slices.Sorted(maps.Keys(byRoundCount)) {
+		batch, err := a.waitBatch(ctx, first, first+network.Round(roundCount)-1)
+		if err != nil {
+			return nil, err
+		}
+		slices.SortFunc(byRoundCount[roundCount], func(left, right network.Attestation) int {
+			return left.GetHeldAt().Compare(right.GetHeldAt())
+		})
+		rounds = append(rounds, &pendingRound{
+			batch: batch, committee: committee, queued: byRoundCount[roundCount], validCount: len(bidlog.FindSigners(archived[0], roundCount-1)),
+		})
+	}
+	return rounds, nil
 }
 
 // commitRounds brings each round up to the count that getTarget returns. One command

@@ -118,7 +118,7 @@ func (a *Archive) findUnattested(
 	for offset, attestations := range archived {
 		round := first + network.Round(offset)
 		batchFirst, batchLast := entry.GetBatch(round, a.BatchSize)
-		if batchFirst != round || containsKeyper(attestations, index) {
+		if batchFirst != round || containsKeyper(attestations, index, int(batchLast-round)+1) {
 			continue
 		}
 		if len(response.Releases)+int(batchLast-round) >= releasedriver.MaxHandoverCount {

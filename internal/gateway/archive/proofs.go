@@ -3,7 +3,10 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -47,30 +50,56 @@ func (a *Archive) readProofs(ctx context.Context, first network.Round, count int
 			return nil, err
 		}
 		batchFirst, batchLast := entry.GetBatch(round, a.BatchSize)
-		stored, threshold := archived[batchFirst-start], entry.Epoch.Roster.Threshold
-		if len(stored) < threshold {
+		last := min(batchLast, end-1)
+		read, err := a.expandProofs(ctx, archived[batchFirst-start], entry.Epoch.Roster.Threshold, batchFirst, roundset.Range{First: round, Last: last})
+		if err != nil {
+			return nil, err
+		}
+		if proofs, round = append(proofs, read...), round+network.Round(len(read)); round <= last {
 			break
 		}
-		batch, err := a.waitBatch(ctx, batchFirst, batchLast)
-		if err != nil {
-			return nil, err
+	}
+	return proofs, nil
+}
+
+// expandProofs returns the proofs of a prefix of rounds. They are in the batch that starts at batchFirst and has the attestations stored.
+func (a *Archive) expandProofs(ctx context.Context, stored []network.Attestation, threshold int, batchFirst network.Round, rounds roundset.Range,
+) (proofs []proof.Proof, err error) {
+	roundCounts, batches := make([]int, len(stored)), map[int]*network.ReleaseBatch{}
+	for index := range stored {
+		roundCounts[index] = max(stored[index].Batch.GetRoundCount(), 1)
+	}
+	var signers []int
+	var mayBeLost bool
+	for round := rounds.First; round <= rounds.Last; round++ {
+		roundIndex := int(round - batchFirst)
+		// The signers change only where a prefix has ended.
+		if round == rounds.First || slices.Contains(roundCounts, roundIndex) {
+			if signers = bidlog.FindSigners(stored, roundIndex); len(signers) < threshold {
+				break
+			}
+			if mayBeLost, err = a.Log.MayHaveLostProof(batchFirst, signers[threshold-1]+1); err != nil {
+				return nil, err
+			}
 		}
-		mayBeLost, err := a.Log.MayHaveLostProof(batchFirst, threshold)
-		if err != nil {
-			return nil, err
-		}
-		for ; round < end && round <= batchLast; round++ {
-			index, attestations := int(round-batchFirst), make([]network.Attestation, len(stored))
-			for i := range stored {
-				var ok bool
-				if attestations[i], ok = batch.Expand(stored[i], index); !ok {
-					return nil, fmt.Errorf("the archived attestation of keyper %d is not one of the rounds %d to %d", stored[i].Keyper, batchFirst, batchLast)
+		var release network.Release
+		attestations := make([]network.Attestation, len(signers))
+		for i, index := range signers {
+			roundCount := roundCounts[index]
+			if batches[roundCount] == nil {
+				if batches[roundCount], err = a.waitBatch(ctx, batchFirst, batchFirst+network.Round(roundCount)-1); err != nil {
+					return nil, err
 				}
 			}
-			proofs = append(proofs, proof.Proof{
-				Release: batch.Releases[index], Attestations: attestations[:threshold], LaterAttestations: attestations[threshold:], MayHaveChanged: mayBeLost,
-			})
+			var ok bool
+			if attestations[i], ok = batches[roundCount].Expand(stored[index], roundIndex); !ok {
+				return nil, fmt.Errorf("the archived attestation of keyper %d is not one of %d rounds from %d", stored[index].Keyper, roundCount, batchFirst)
+			}
+			release = batches[roundCount].Releases[roundIndex]
 		}
+		proofs = append(proofs, proof.Proof{
+			Release: release, Attestations: attestations[:threshold], LaterAttestations: attestations[threshold:], MayHaveChanged: mayBeLost,
+		})
 	}
 	return proofs, nil
 }

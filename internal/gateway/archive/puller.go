@@ -189,21 +189,25 @@ func (a *Archive) pullWindow(ctx context.Context, keyper network.Identity, first
 		return first, err
 	}
 	var holes []network.Round
+	firstIncomplete, releasedThrough := first+network.Round(count), a.Releases.GetReleasedThrough()
 	for i, attestations := range archived {
 		round := first + network.Round(i)
 		entry, err := a.Schedule.FetchEntry(ctx, round)
 		if err != nil {
 			return first, err
 		}
-		if first, _ := entry.GetBatch(round, a.BatchSize); first != round {
+		batchFirst, batchLast := entry.GetBatch(round, a.BatchSize)
+		index, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, keyper)
+		if batchFirst != round || !isMember || containsKeyper(attestations, index, int(batchLast-round)+1) {
 			continue
 		}
-		if index, member := entry.Epoch.Roster.FindMember(network.RoleKeyper, keyper); member && !containsKeyper(attestations, index) {
+		firstIncomplete = min(firstIncomplete, round)
+		if !containsKeyper(attestations, index, int(min(batchLast, max(round, releasedThrough))-round)+1) {
 			holes = append(holes, round)
 		}
 	}
 	if len(holes) == 0 {
-		return first + network.Round(count), nil
+		return firstIncomplete, nil
 	}
 	fetched, err := a.Releases.FetchAttestations(ctx, keyper, holes[0], int(holes[len(holes)-1]-holes[0])+1)
 	for _, round := range holes {
@@ -211,5 +215,5 @@ func (a *Archive) pullWindow(ctx context.Context, keyper network.Identity, first
 			a.queueAttestation(keyper, round, attestation)
 		}
 	}
-	return holes[0], err
+	return firstIncomplete, err
 }

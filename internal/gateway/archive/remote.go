@@ -53,14 +53,17 @@ func (r *Remote) WaitProofs(ctx context.Context, first network.Round, count int)
 	if _, err := r.Releases.WaitRelease(ctx, first); err != nil {
 		return nil, err
 	}
-	// No gateway can answer before the batch has ended, which may take longer than remoteTimeout.
+	// No gateway can answer before the batch has ended or its last release is late, which may take longer than remoteTimeout.
 	if r.BatchSize > 1 {
 		entry, err := r.Schedule.FetchEntry(ctx, first)
 		if err != nil {
 			return nil, err
 		}
 		_, last := entry.GetBatch(first, r.BatchSize)
-		if _, err := r.Releases.WaitRelease(ctx, last); err != nil {
+		genesis := r.Rosters.GetChain().Genesis
+		batchContext, cancel := context.WithTimeout(ctx, min(time.Until(genesis.GetTriggerTime(last)), time.Duration(last-first)*genesis.GetPeriod())+stallDelay)
+		_, err = r.Releases.WaitRelease(batchContext, last)
+		if cancel(); err != nil && ctx.Err() != nil {
 			return nil, err
 		}
 	}

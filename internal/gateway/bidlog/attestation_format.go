@@ -2,6 +2,7 @@ package bidlog
 
 import (
 	"encoding/binary"
+	"fmt"
 	"iter"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
@@ -15,6 +16,9 @@ import (
 
 // BatchFormat is the group's first format whose members can apply the attestation of a batch.
 const BatchFormat = 5
+
+// PrefixFormat is the group's first format whose members can read a keyper's attestations of several prefixes of one batch.
+const PrefixFormat = 6
 
 const (
 	// attestationSize is that of a single attestation.
@@ -60,14 +64,14 @@ func splitAttestations(encoded []byte) iter.Seq[[]byte] {
 	}
 }
 
-// truncateAttestations returns the longest prefix of at most maxCount whole attestations and maxSize bytes.
-func truncateAttestations(encoded []byte, maxCount, maxSize int) []byte {
-	count, size := 0, 0
+// truncateAttestations returns the longest prefix of whole attestations that has at most maxSize bytes.
+func truncateAttestations(encoded []byte, maxSize int) []byte {
+	size := 0
 	for attestation := range splitAttestations(encoded) {
-		if count == maxCount || size+len(attestation) > maxSize {
+		if size+len(attestation) > maxSize {
 			break
 		}
-		count, size = count+1, size+len(attestation)
+		size += len(attestation)
 	}
 	return encoded[:size]
 }
@@ -91,16 +95,44 @@ func decodeAttestations(encoded []byte) []network.Attestation {
 	return attestations
 }
 
-// dropRepeatedKeypers returns the first of each keyper's encoded attestations, in order.
+// dropRepeatedKeypers returns, in order, each encoded attestation that covers more rounds than the earlier ones of its keyper.
 func dropRepeatedKeypers(encoded []byte) []byte {
-	kept, seen := make([]byte, 0, len(encoded)), make(map[network.KeyperIndex]bool, len(encoded)/attestationSize)
+	kept, roundCounts := make([]byte, 0, len(encoded)), make(map[network.KeyperIndex]byte, len(encoded)/attestationSize)
 	for attestation := range splitAttestations(encoded) {
-		if keyper := decodeKeyper(attestation); !seen[keyper] {
-			seen[keyper] = true
+		roundCount := byte(1)
+		if witness := attestation[min(attestationSize+1, len(attestation)):]; len(witness) > 1 {
+			roundCount = max(witness[1], 1)
+		}
+		if keyper := decodeKeyper(attestation); roundCount > roundCounts[keyper] {
+			roundCounts[keyper] = roundCount
 			kept = append(kept, attestation...)
 		}
 	}
 	return kept
+}
+
+// FindSigners returns the indexes in stored of each keyper's first attestation that covers the round at roundIndex of their batch.
+// stored is a result of ReadAttestations, so the first threshold of them make that round's proof.
+func FindSigners(stored []network.Attestation, roundIndex int) (indexes []int) {
+	isSigner := make(map[network.KeyperIndex]bool, len(stored))
+	for index, attestation := range stored {
+		if !isSigner[attestation.Keyper] && (roundIndex == 0 || attestation.Batch.GetRoundCount() > roundIndex) {
+			isSigner[attestation.Keyper] = true
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// checkRecordOrder refuses items that would make a record which starts with a single attestation and has that of a batch.
+// Such a record can have the size of an insertion.
+func checkRecordOrder(items []RoundAttestation) error {
+	for index := 1; index < len(items); index++ {
+		if previous, item := items[index-1], items[index]; previous.Round == item.Round && previous.Attestation.Batch == "" && item.Attestation.Batch != "" {
+			return fmt.Errorf("a single attestation of round %d precedes that of a batch, expected the reverse order", item.Round)
+		}
+	}
+	return nil
 }
 
 func encodeAttestCommand(items []RoundAttestation) []byte {

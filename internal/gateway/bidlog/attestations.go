@@ -29,15 +29,21 @@ type KeyperCursor struct {
 }
 
 // AddAttestations archives attestations. A keyper's first one for a round counts.
-// The command is cheapest to apply if they are grouped by round.
+// The command is cheapest to apply if they are grouped by round. Within a round, single attestations must be last.
 func (l *Log) AddAttestations(ctx context.Context, attestations []RoundAttestation) error {
 	isBatch := func(item RoundAttestation) bool { return item.Attestation.Batch != "" }
 	if format := l.group.GetActiveFormat(); format < BatchFormat && slices.ContainsFunc(attestations, isBatch) {
 		return fmt.Errorf("archive batched attestations: the gateways have format %d, expected %d", format, BatchFormat)
 	}
+	if err := checkRecordOrder(attestations); err != nil {
+		return err
+	}
 	_, err := l.group.Propose(ctx, encodeAttestCommand(attestations))
 	return err
 }
+
+// AcceptsPrefixes reports whether AddAttestations may get attestations of only the first rounds of a batch.
+func (l *Log) AcceptsPrefixes() bool { return l.group.GetActiveFormat() >= PrefixFormat }
 
 // SelectAttestations returns one command for each of commands that has attestations of rounds, with only those.
 func SelectAttestations(commands [][]byte, rounds roundset.Set) (selected [][]byte) {
@@ -250,7 +256,7 @@ func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err e
 
 func (m *Machine) archiveAttestations(batch *pebble.Batch, round network.Round, encoded []byte) error {
 	for len(encoded) > 0 {
-		data := truncateAttestations(encoded, len(encoded), segment.MaxArchiveDataSize)
+		data := truncateAttestations(encoded, segment.MaxArchiveDataSize)
 		if len(data) == 0 {
 			return nil // Only a part of an attestation is left.
 		}

@@ -61,7 +61,7 @@ func (l *Log) PlanProofRestoration(
 			plan.Insertions = append(plan.Insertions, command)
 		}
 		if failure = cmp.Or(err, failure); !isVerified {
-			roundCount := decodeAttestations(attestations[round])[0].Batch.GetRoundCount()
+			roundCount := findMaxRoundCount(decodeAttestations(attestations[round]))
 			plan.UnverifiedRounds = plan.UnverifiedRounds.Union(roundset.New(round, round+network.Round(roundCount)-1))
 		}
 	}
@@ -87,17 +87,36 @@ func (l *Log) planInsertion(
 		return nil, false, err
 	}
 	header, _ := binary.Append(nil, binary.BigEndian, insertionHeader{uint32(threshold), uint32(slices.Max(gapIndexes))}) // The type has a fixed size.
-	if logged[0]&batchFlag != 0 {
+	if slices.ContainsFunc(decodeAttestations(logged), func(attestation network.Attestation) bool { return attestation.Batch != "" }) {
 		header[0] |= batchInsertionFlag
 	}
-	insertion := slices.Concat(header, truncateAttestations(logged, len(logged), maxInsertedSize))
-	computeProof := func(index int, record []byte) []byte {
-		joined := joinAttestationRecords(slices.Insert(slices.Clone(records), min(index, len(records)), record))
-		return truncateAttestations(joined, threshold, len(joined))
+	insertion := slices.Concat(header, truncateAttestations(logged, maxInsertedSize))
+	computeProofs := func(index int, record []byte) []byte {
+		return encodeProofs(decodeAttestations(joinAttestationRecords(slices.Insert(slices.Clone(records), min(index, len(records)), record))), threshold)
 	}
-	restored := computeProof(len(records), insertion)
-	isVerified = !slices.ContainsFunc(gapIndexes, func(index int) bool { return !bytes.Equal(computeProof(index, logged), restored) })
+	// With a threshold of 0 an insertion stays at its index, whichever kinds of attestation it has.
+	appendedHeader := append([]byte{batchInsertionFlag}, make([]byte, insertionHeaderSize-1)...)
+	restored := computeProofs(len(records), insertion)
+	isVerified = !slices.ContainsFunc(gapIndexes, func(index int) bool { return !bytes.Equal(computeProofs(index, slices.Concat(appendedHeader, logged)), restored) })
 	return append(statekv.AppendUint64([]byte{commandInsertAttestations}, round), insertion...), isVerified, nil
+}
+
+func findMaxRoundCount(stored []network.Attestation) (roundCount int) {
+	for _, attestation := range stored {
+		roundCount = max(roundCount, attestation.Batch.GetRoundCount())
+	}
+	return max(roundCount, 1)
+}
+
+// encodeProofs returns the first threshold of the attestations of each round that stored covers.
+func encodeProofs(stored []network.Attestation, threshold int) (encoded []byte) {
+	for roundIndex := range findMaxRoundCount(stored) {
+		indexes := FindSigners(stored, roundIndex)
+		for _, index := range indexes[:min(len(indexes), threshold)] {
+			encoded = appendAttestation(encoded, &stored[index])
+		}
+	}
+	return encoded
 }
 
 func containsAttestations(records, encoded []byte) bool {
@@ -127,7 +146,7 @@ func isInsertion(record []byte) bool {
 	return record[0]&batchInsertionFlag != 0 || len(record)%attestationSize == insertionHeaderSize
 }
 
-// joinAttestationRecords returns the first of each keyper's encoded attestations in one round's records, which it reorders.
+// joinAttestationRecords returns the result of dropRepeatedKeypers for one round's records, which it reorders.
 func joinAttestationRecords(records [][]byte) []byte {
 	for index, record := range records {
 		if !isInsertion(record) {
@@ -135,7 +154,7 @@ func joinAttestationRecords(records [][]byte) []byte {
 		}
 		headers, inserted := cutItems[insertionHeader](record, 1)
 		targetIndex := index
-		if len(decodeAttestations(dropRepeatedKeypers(slices.Concat(records[:index]...)))) < int(headers[0].Threshold&^(batchInsertionFlag<<24)) {
+		if len(FindSigners(decodeAttestations(slices.Concat(records[:index]...)), 0)) < int(headers[0].Threshold&^(batchInsertionFlag<<24)) {
 			targetIndex = int(min(uint32(index), headers[0].RecordIndex))
 		}
 		copy(records[targetIndex+1:], records[targetIndex:index])

@@ -33,6 +33,9 @@ func (a LockAttestations) AddAttestations(ctx context.Context, attestations []Ro
 	return a.log.AddAttestations(ctx, attestations)
 }
 
+// AcceptsPrefixes returns false, because locks are not batched.
+func (LockAttestations) AcceptsPrefixes() bool { return false }
+
 // ReadAttestations is that of Log.
 func (a LockAttestations) ReadAttestations(first network.Round, count int) ([][]network.Attestation, error) {
 	return a.log.ReadAttestations(LockKeyOffset+first, count)

@@ -48,21 +48,6 @@ func (a *attester) findDuty(round network.Round) (duty, error) {
 	return duty{roundset.Range{First: first, Last: last}, network.KeyperIndex(index), true}, nil
 }
 
-// selectCompleteBatches returns the batches that contain one of rounds and whose releases are all synced.
-func (a *attester) selectCompleteBatches(rounds roundset.Set) (complete roundset.Set) {
-	durable := a.store.getDurable()
-	for _, span := range rounds {
-		for round := span.First; round <= span.Last; round++ {
-			own, _ := a.findDuty(round) // Without the entry, the gateways pull the attestation later.
-			if batch := roundset.New(own.batch.First, own.batch.Last); own.isMember && len(batch.Subtract(durable)) == 0 {
-				complete = complete.Union(batch)
-			}
-			round = max(round, own.batch.Last)
-		}
-	}
-	return complete
-}
-
 func (a *attester) encodeAttestations(first network.Round, count int) ([]byte, error) {
 	attestations, err := a.listAttestations(first, count)
 	if err != nil {
@@ -72,6 +57,7 @@ func (a *attester) encodeAttestations(first network.Round, count int) ([]byte, e
 }
 
 // listAttestations returns those of the batches that overlap count rounds from first, each under its first round.
+// Of a batch whose releases or times are incomplete, it returns that of the longest prefix.
 // It reads from the round log, which returns only synced records.
 func (a *attester) listAttestations(first network.Round, count int) (attestations []*peerpb.RoundAttestation, err error) {
 	last := first + network.Round(count) - 1
@@ -89,9 +75,12 @@ func (a *attester) listAttestations(first network.Round, count int) (attestation
 	for index, record := range records {
 		round := record.Release.Round
 		own, _ := a.findDuty(round)
-		end := index + int(own.batch.Last-round) + 1
-		if !own.isMember || own.batch.First != round || end > len(records) || records[end-1].Release.Round != own.batch.Last {
+		if !own.isMember || own.batch.First != round {
 			continue
+		}
+		end := index + 1
+		for end < len(records) && records[end].Release.Round == round+network.Round(end-index) && records[end].Release.Round <= own.batch.Last {
+			end++
 		}
 		if attestation, hasTimes := a.attestRecords(own.keyper, records[index:end]); hasTimes {
 			attestations = append(attestations, &peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)})
@@ -100,7 +89,8 @@ func (a *attester) listAttestations(first network.Round, count int) (attestation
 	return attestations, nil
 }
 
-// attestRecords returns the attestation of one batch. The signature of several rounds is not saved: their saved times determine it.
+// attestRecords attests the records of one batch, up to the first without a time.
+// The signature of several rounds is not saved: their saved times determine it.
 func (a *attester) attestRecords(keyper network.KeyperIndex, records []roundlog.Record) (_ network.Attestation, hasTimes bool) {
 	if record := records[0]; len(records) == 1 && record.Attestation != (network.Signature{}) {
 		return network.Attestation{Keyper: keyper, HeldAtMillis: record.HeldAtMillis, Signature: record.Attestation}, true
@@ -111,7 +101,10 @@ func (a *attester) attestRecords(keyper network.KeyperIndex, records []roundlog.
 			times[index] = a.store.findTimestamp(record.Release.Round)
 		}
 	}
-	if slices.Contains(times, 0) {
+	if count := slices.Index(times, 0); count >= 0 {
+		releases, times = releases[:count], times[:count]
+	}
+	if len(times) == 0 {
 		return network.Attestation{}, false
 	}
 	return network.NewReleaseBatch(releases).Attest(a.key, keyper, a.series.AttestationID, a.period, times), true

@@ -140,10 +140,10 @@ func (h *handover) attestReleases(response *peerpb.HandOverAttestationsResponse)
 		if err != nil {
 			return nil, err
 		}
-		if len(saved) == 0 {
+		if len(saved) == 0 || network.BatchWitness(saved[0].GetAttestation().GetBatch()).GetRoundCount() < count {
 			times := slices.Repeat([]uint64{heldAtMillis}, count)
 			attestation := network.NewReleaseBatch(releases[:count]).Attest(h.attester.key, network.KeyperIndex(index), chain.ID, h.attester.period, times)
-			saved = append(saved, &peerpb.RoundAttestation{Round: uint64(first), Attestation: convert.EncodeAttestation(attestation)})
+			saved = []*peerpb.RoundAttestation{{Round: uint64(first), Attestation: convert.EncodeAttestation(attestation)}}
 		}
 		attestations, releases = append(attestations, saved...), releases[count:]
 	}

@@ -123,7 +123,7 @@ func (w *writer) saveRecords(waitsForTimestamp bool) error {
 	w.unattested = w.unattested.Union(roundset.CollectRounds(unattested))
 	w.metrics.savedReleases.Add(float64(len(records)))
 	w.metrics.savedAttestations.Add(float64(len(attested)))
-	w.sender.queueRounds(w.attester.selectCompleteBatches(roundset.CollectRounds(attested)))
+	w.sender.queueRounds(roundset.CollectRounds(attested))
 	return nil
 }
 
@@ -131,5 +131,5 @@ func (w *writer) saveRecords(waitsForTimestamp bool) error {
 func (w *writer) queueLateAttestations() {
 	ready := w.store.pinTimestamp(w.unattested)
 	w.unattested = w.unattested.Subtract(ready)
-	w.sender.queueRounds(w.attester.selectCompleteBatches(ready))
+	w.sender.queueRounds(ready)
 }
