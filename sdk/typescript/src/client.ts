@@ -369,9 +369,18 @@ export class Client {
     await this.#rostersLoaded;
     const isAuction = parsed.receipt.auctionIdentity !== undefined;
     const chain = isAuction ? await this.#run(options, (scope) => this.#auctions.selectChain(scope, parsed.receipt.epoch)) : this.#nodes.chain;
-    await verifyReceipt(chain, parsed.receipt).catch(async (error: unknown) => {
+    await this.#verifyWithRosters(chain, parsed.receipt, options).catch((error: unknown) => {
+      if (!isAuction && error instanceof VerificationError && !(error instanceof UnknownRosterError)) error.message += "; the receipt of an auction's bid needs that auction's identity as auctionIdentity";
+      throw error;
+    });
+    await verifySurroundings(chain, parsed, options?.assumeSortedLeaves);
+  }
+
+  /** Verifies `receipt`, and fetches its roster version if this client lacks that. */
+  async #verifyWithRosters(chain: Chain, receipt: Receipt, options: CallOptions | undefined): Promise<void> {
+    await verifyReceipt(chain, receipt).catch(async (error: unknown) => {
       if (!(error instanceof UnknownRosterError)) throw error;
-      const getRoster = async () => chain.getRoster(parsed.receipt.rosterVersion);
+      const getRoster = async () => chain.getRoster(receipt.rosterVersion);
       const fetchRoster = (node: Endpoint, signal: AbortSignal) =>
         this.#nodes.verifyAnswer(node, signal, getRoster).catch((cause: unknown) => {
           throw cause instanceof UnknownRosterError ? new ConnectError(cause.message, Code.OutOfRange) : cause;
@@ -382,9 +391,8 @@ export class Client {
       await this.#createScope(options).run((scope) => this.#nodes.call(scope, plan, fetchRoster)).catch((cause: unknown) => {
         if (!hasCode(cause, Code.OutOfRange)) throw cause;
       });
-      await verifyReceipt(chain, parsed.receipt);
+      await verifyReceipt(chain, receipt);
     });
-    await verifySurroundings(chain, parsed, options?.assumeSortedLeaves);
   }
 
   /** Is `checkInclusion`, but also waits for the round key and opens `bid` with it. */
@@ -428,6 +436,7 @@ export class Client {
 
   /**
    * Waits until the round has closed. A receipt together with a proof of absence shows that the gateways dropped an acknowledged bid.
+   * A receipt without `auctionIdentity` is verified first, because only its signature shows whether it is for a round or for an auction.
    * After a recovery of the gateways, a round or a closing round that may lack acknowledged bids is refused unless `acceptIncomplete` is set.
    */
   async checkInclusion(subject: InclusionSubject, options?: CheckOptions & AuctionOptions): Promise<Inclusion> {
@@ -446,15 +455,29 @@ export class Client {
     await this.#run(options, (scope) => this.#nodes.call(scope, { roles: ["gateways"] }, (gateway, signal) => gateway.proofs.submitAnchor(request, { signal })));
   }
 
+  /** Returns the chain of the round or auction that `subject` is about. If a receipt names no auction, its signature decides. */
+  async #selectSubjectChain(scope: Scope, subject: InclusionSubject, name: string | undefined): Promise<Chain> {
+    const { auctionIdentity, epoch = 0 } = subject;
+    const auction = name ?? (auctionIdentity === undefined ? undefined : epoch);
+    const chain = await this.#auctions.selectChain(scope, auction);
+    if (auctionIdentity !== undefined && auctionIdentity !== chain.auction?.identity) throw new VerificationError(`auction ${auction} of this market has another identity`);
+    if (auctionIdentity !== undefined || !("signature" in subject)) return chain;
+    const verifyWith = async (candidate: Chain) => {
+      await this.#verifyWithRosters(candidate, { ...(subject as Receipt), auctionIdentity: candidate.auction?.identity }, { signal: scope.signal, timeoutMs: Infinity });
+      return candidate;
+    };
+    return verifyWith(chain).catch(async (error: unknown) => {
+      if (chain.auction || !(error instanceof VerificationError)) throw error;
+      return verifyWith(await this.#auctions.selectChain(scope, epoch).catch((cause: unknown) => Promise.reject(cause instanceof RefusalError ? error : cause)));
+    });
+  }
+
   async #fetchInclusion(subject: InclusionSubject, options: CheckOptions & AuctionOptions & { assumeSortedLeaves: boolean }): Promise<Inclusion> {
-    const { round, auctionIdentity, epoch = 0 } = subject;
-    const auction = options.auction ?? (auctionIdentity === undefined ? undefined : epoch);
+    const { round } = subject;
     const bidHash = decodeHex("bidHash", subject.bidHash, HASH_SIZE);
     const dueAtMs = this.#genesis.getTriggerTimeMs(round);
-    const headers = options?.acceptIncomplete || auction !== undefined ? ACCEPT_INCOMPLETE_HEADERS : undefined;
-    const fetchInclusion = async (scope: Scope) => {
-      const chain = await this.#auctions.selectChain(scope, auction);
-      if (auctionIdentity !== undefined && auctionIdentity !== chain.auction?.identity) throw new VerificationError(`auction ${auction} of this market has another identity`);
+    const fetchInclusion = async (scope: Scope, chain: Chain) => {
+      const headers = options.acceptIncomplete || chain.auction ? ACCEPT_INCOMPLETE_HEADERS : undefined;
       const entry = await this.#schedule.waitEntry(scope, round);
       return this.#nodes.inclusionPolls.run(scope, round, (poll, extraHedgeDelayMs) => this.#nodes.call(poll, { roles: ["gateways"], dueAtMs, extraHedgeDelayMs }, async (gateway, signal) => {
         const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash, includeAnchorStatus: true, auction: chain.auction?.name }, { signal, headers });
@@ -466,9 +489,12 @@ export class Client {
         return { ...(chain.auction && { auctionIdentity: chain.auction.identity }), ...inclusion, bidHash: encodeHex(bidHash), anchored: anchors.anchor !== undefined, anchorStatus: getAnchorStatus(anchors), ...anchors, schedule };
       }));
     };
-    const fetchProof = async (scope: Scope) =>
-      this.#absences.addBidHashes(scope, await fetchInclusion(scope), (await this.#auctions.selectChain(scope, auction)).auction?.name);
-    return this.#run<Inclusion>(options, options.assumeSortedLeaves ? fetchInclusion : fetchProof, dueAtMs).catch((error: unknown) => {
+    const fetchProof = async (scope: Scope) => {
+      const chain = await this.#selectSubjectChain(scope, subject, options.auction);
+      const inclusion = await fetchInclusion(scope, chain);
+      return options.assumeSortedLeaves ? inclusion : this.#absences.addBidHashes(scope, inclusion, chain.auction?.name);
+    };
+    return this.#run<Inclusion>(options, fetchProof, dueAtMs).catch((error: unknown) => {
       throw hasCode(error, Code.FailedPrecondition) ? new RefusalError("expired", error.rawMessage) : error;
     });
   }

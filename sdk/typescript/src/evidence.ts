@@ -32,7 +32,7 @@ export function readSavedReceipt(saved: string | object): SavedReceipt {
   let holder = readFields((typeof saved === "string" ? parseJson(saved) : saved) ?? {});
   if ("verdicts" in holder) {
     // Nobody signs the warning of incomplete rounds.
-    const { verdicts, incompleteRounds: _incomplete, ...remaining } = holder;
+    const { verdicts, incompleteRounds: _incomplete, incompleteAuctionVerdicts: _incompleteVerdicts, ...remaining } = holder;
     refuseUnknownFields(remaining);
     const holders = readList("verdicts", verdicts).map((verdict) => readFields(verdict)).filter((verdict) => "receipt" in verdict);
     if (holders.length !== 1) throw new TypeError(`found ${holders.length} receipts, expected 1`);
@@ -42,8 +42,9 @@ export function readSavedReceipt(saved: string | object): SavedReceipt {
     holder = readFields({ receipt, sealed });
   }
   const { receipt, ...surroundings } = holder;
+  if ("auctionIdentity" in surroundings) surroundings.auctionIdentity = encodeHex(readBytes("auctionIdentity", surroundings.auctionIdentity));
   // Nobody signs the client ID of `tuvalo bid stream`.
-  const { triggerTime, clientId: _clientId, auctionIdentity, ...fields } = readFields(receipt);
+  const { triggerTime, clientId: _clientId, auctionIdentity = surroundings.auctionIdentity, ...fields } = readFields(receipt);
   const missing = REQUIRED_FIELDS.find((name) => !(name in fields));
   if (missing) throw new TypeError(`the value is not a receipt: it has no field ${missing}`);
   const named = auctionIdentity === undefined ? {} : { auctionIdentity: encodeHex(readBytes("auctionIdentity", auctionIdentity)) };
