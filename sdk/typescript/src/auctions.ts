@@ -1,12 +1,18 @@
 // Fetches and verifies auctions, and remembers what never changes about each.
 import { Code } from "@connectrpc/connect";
+import { AuctionListPoller, fetchAuctionPage } from "./auction-lists.js";
 import { type Auction, verifyHistory } from "./auction-records.js";
+import { checkAuctionKey } from "./bid.js";
 import type { Chain } from "./chain.js";
 import type { Scope } from "./deadline.js";
 import { RefusalError, VerificationError } from "./errors.js";
-import { hasCode, type NodePool } from "./nodes.js";
+import { type CallPlan, hasCode, type NodePool } from "./nodes.js";
+import { PollScheduler } from "./polls.js";
+import { KeyedQueryBatcher, SharedQueries } from "./query-batches.js";
 
 const MAX_CACHED_AUCTIONS = 1024;
+/** How long a query may wait for a silent one about the same auction. */
+const MAX_BATCH_DELAY_MS = 2000;
 
 export function isPending({ status }: Auction): boolean {
   return status === "scheduled" || status === "halted";
@@ -21,15 +27,62 @@ export class AuctionCache {
   /** The latest verified state of each auction, by name. Callers get copies. */
   readonly #states = new Map<string, Auction>();
 
+  /** By name or number. No call gets an answer that is older than itself, which could deny a new auction or a postponement. */
+  readonly #batcher = new KeyedQueryBatcher<Auction>(MAX_BATCH_DELAY_MS);
+  /** Bounds the concurrent queries about different auctions. They have round 0, which counts as answered. */
+  readonly #queries = new PollScheduler(() => 0);
+  readonly #waits = new SharedQueries<Auction>();
+  readonly #listPoller: AuctionListPoller;
+  #hasLongPoll = false;
+  readonly #keyQueries = new SharedQueries<Uint8Array>();
+  readonly #keyPolls = new PollScheduler(() => this.nodes.chain.genesis.getDueRound(Date.now()));
+
   /** That of the last answer. */
   cutoffMarginMs = 0;
 
-  constructor(private readonly nodes: NodePool) {}
+  constructor(private readonly nodes: NodePool) {
+    this.#listPoller = new AuctionListPoller(nodes);
+  }
+
+  /** Returns a state with every change that was acknowledged before the call. The caller must not modify it. */
+  fetchState(scope: Scope, name: string): Promise<Auction> {
+    return this.#batcher.runQuery(scope, name, (query) => this.#queryState(query, name));
+  }
+
+  /**
+   * Waits until the auction has a later version than `known`, or has ended. The caller must not modify the result.
+   * A long poll holds up to two connections to each gateway, so only one auction has one, and the others share polls of the list.
+   */
+  waitChange(caller: Scope, { name, number, version }: Auction): Promise<Auction> {
+    return this.#waits.runQuery(caller, `${number} ${version}`, async (scope) => {
+      while (this.#hasLongPoll) {
+        const first = await this.#listPoller.pollChange(scope, number, version);
+        const state = first && (await this.#queryState(scope, name, { first }));
+        if (state && (state.version > version || !isPending(state))) return state;
+      }
+      this.#hasLongPoll = true;
+      // A wait has no due time, so further gateways join it only slowly.
+      return this.#requestState(scope, name, version, { hedgesSingly: true, extraHedgeDelayMs: 2000 }).finally(() => (this.#hasLongPoll = false));
+    });
+  }
+
+  /** Waits for the verified key of a locked auction. */
+  waitKey(caller: Scope, locked: Auction): Promise<Uint8Array> {
+    const [request, dueAtMs] = [{ lockNumber: BigInt(locked.lockNumber ?? 0) }, this.nodes.chain.genesis.getTriggerTimeMs(locked.openingRound)];
+    const fetchKey = (poll: Scope, extraHedgeDelayMs: number) => this.nodes.call(poll, { roles: ["gateways"], dueAtMs, extraHedgeDelayMs }, async (gateway, signal) => {
+      const key = (await gateway.auctionProofs.getAuctionProof(request, { signal })).proof?.release?.key ?? new Uint8Array();
+      checkAuctionKey(locked, key);
+      return key;
+    });
+    return this.#keyQueries.runQuery(caller, locked.name, (scope) => this.#keyPolls.run(scope, locked.openingRound, fetchKey));
+  }
+
+  #queryState(scope: Scope, name: string, plan?: Pick<CallPlan, "first">): Promise<Auction> {
+    return this.#queries.run(scope, 0, (query, extraHedgeDelayMs) => this.#requestState(query, name, 0, { ...plan, extraHedgeDelayMs }));
+  }
 
   /** Waits until the auction's version is above `knownVersion`, or the auction has ended. It never returns an older state than before. */
-  async fetchState(scope: Scope, name: string, knownVersion = 0): Promise<Auction> {
-    // A wait has no due time, so further gateways join it only slowly.
-    const plan = knownVersion > 0 ? { hedgesSingly: true, extraHedgeDelayMs: 2000 } : {};
+  async #requestState(scope: Scope, name: string, knownVersion: number, plan: Omit<CallPlan, "roles">): Promise<Auction> {
     return this.nodes.call(scope, { roles: ["gateways"], ...plan }, async (gateway, signal) => {
       const minimumCount = countSteps(this.#states.get(name));
       const { excerpts, auction: summary, undecided, cutoffMarginMs } = await gateway.auctions.getAuction({ name, knownVersion: BigInt(knownVersion) }, { signal });
@@ -51,9 +104,17 @@ export class AuctionCache {
     return this.#states.get(name) ?? this.fetchState(scope, name);
   }
 
-  async #getByNumber(scope: Scope, number: number): Promise<Auction> {
+  #findByNumber(number: number): Auction | undefined {
     for (const auction of this.#states.values()) if (auction.number === number) return auction;
-    const [listed] = number > 0 ? await this.listPage(scope, number - 1, false) : [];
+    return undefined;
+  }
+
+  async #getByNumber(scope: Scope, number: number): Promise<Auction> {
+    return this.#findByNumber(number) ?? this.#batcher.runQuery(scope, number, async (query) => this.#findByNumber(number) ?? this.#fetchByNumber(query, number));
+  }
+
+  async #fetchByNumber(scope: Scope, number: number): Promise<Auction> {
+    const [listed] = number > 0 ? await this.#queries.run(scope, 0, (query) => this.listPage(query, number - 1, false)) : [];
     const auction = listed?.number === number ? await this.getByName(scope, listed.name) : undefined;
     if (auction?.number !== number) throw new RefusalError("unknown_auction", `the market has no auction with number ${number}`);
     return auction;
@@ -66,12 +127,8 @@ export class AuctionCache {
   }
 
   /** Returns one gateway's unverified list of the auctions after `afterNumber`. */
-  listPage(scope: Scope, afterNumber: number, onlyPending: boolean): Promise<{ name: string; number: number }[]> {
-    return this.nodes.call(scope, { roles: ["gateways"] }, async (gateway, signal) => {
-      const { auctions } = await gateway.auctions.listAuctions({ afterNumber: BigInt(afterNumber), onlyPending }, { signal });
-      const page = auctions.map(({ name, number }) => ({ name, number: Number(number) }));
-      if (page.some(({ number }, index) => number <= (page[index - 1]?.number ?? afterNumber))) throw new VerificationError("the list of auctions is not ascending");
-      return page;
-    });
+  async listPage(scope: Scope, afterNumber: number, onlyPending: boolean): Promise<{ name: string; number: number }[]> {
+    const { auctions } = await fetchAuctionPage(this.nodes, scope, afterNumber, onlyPending);
+    return auctions.map(({ name, number }) => ({ name, number: Number(number) }));
   }
 }

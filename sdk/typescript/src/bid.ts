@@ -133,11 +133,10 @@ export async function openBid(chain: Chain, entry: KeySource, bid: SealedBid, ro
   return equalBytes(padPayload(payload), new Uint8Array(plaintext)) ? { status: "ok", payload: encodeHex(payload) } : invalid;
 }
 
-/** Is `openBid` for a bid of the chain's auction. It verifies `auctionKey`. */
-export async function openAuctionBid(chain: Chain, bid: SealedBid, auctionKey: Uint8Array): Promise<OpenedBid> {
-  const source = chain.auction && getAuctionKeySource(chain.auction);
-  if (!source || !isAuctionKey(source.publicKey, source.epochHash, auctionKey)) throw new VerificationError(`the key is not that of the auction of bid ${bid.id}`);
-  return openBid(chain, source, bid, encodeHex(auctionKey));
+/** Throws unless `key` is the released key of `auction`. `openBid` then opens that auction's bids with it. */
+export function checkAuctionKey(auction: NonNullable<Chain["auction"]>, key: Uint8Array): void {
+  const { publicKey, epochHash } = getAuctionKeySource(auction);
+  if (!isAuctionKey(publicKey, epochHash, key)) throw new VerificationError(`the key is not that of auction "${auction.name}"`);
 }
 
 /** Derives the key of `encapsulation` for `trader`, and returns a function that encrypts and signs with it. */

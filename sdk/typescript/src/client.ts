@@ -4,7 +4,7 @@ import { AbsenceProver } from "./absence.js";
 import { ACCEPT_INCOMPLETE_HEADERS, getAnchorStatus, omitDenials, reconcileAnchor } from "./anchor.js";
 import type { Auction } from "./auction-records.js";
 import { AuctionCache, isPending } from "./auctions.js";
-import { BID_ID_SIZE, createSealFunction, getAuctionKeySource, isSignedForMarket, openAuctionBid, openBid, type OpenedBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
+import { BID_ID_SIZE, createSealFunction, getAuctionKeySource, isSignedForMarket, openBid, type OpenedBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
 import { type BidPage, fetchBidPage, type ListCursor, type ListEntry } from "./bid-list.js";
 import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
@@ -223,16 +223,15 @@ export class Client {
   /** Returns the verified state of an auction, with every change that was acknowledged before the call. Show its terms to the trader. */
   async getAuction(name: string, options?: CallOptions): Promise<Auction> {
     if (typeof name !== "string") throw new TypeError("name is not a string");
-    return this.#run(options, (scope) => this.#auctions.fetchState(scope, name));
+    return structuredClone(await this.#run(options, (scope) => this.#auctions.fetchState(scope, name)));
   }
 
   /** Yields the verified state of an auction now and after its changes, and ends after a lock or a cancellation. It has no timeout. */
   async *watchAuction(name: string, { signal }: Pick<CallOptions, "signal"> = {}): AsyncGenerator<Auction, void> {
-    for (let version = 0, mayChange = true; mayChange; ) {
-      const knownVersion: number = version;
-      const auction: Auction = await this.#run({ signal, timeoutMs: Infinity }, (scope) => this.#auctions.fetchState(scope, name, knownVersion));
-      [version, mayChange] = [auction.version, isPending(auction)];
-      yield auction;
+    for (let known: Auction | undefined; !known || isPending(known); ) {
+      const previous: Auction | undefined = known;
+      known = await this.#run<Auction>({ signal, timeoutMs: Infinity }, (scope) => (previous ? this.#auctions.waitChange(scope, previous) : this.#auctions.fetchState(scope, name)));
+      yield structuredClone(known);
     }
   }
 
@@ -424,11 +423,8 @@ export class Client {
       let last: Auction | undefined;
       for await (const state of this.watchAuction(name, bound)) last = state;
       if (!last?.lockNumber) throw new RefusalError("auction_cancelled", `auction "${name}" is cancelled, so its key is never released`);
-      const [request, dueAtMs] = [{ lockNumber: BigInt(last.lockNumber) }, this.#genesis.getTriggerTimeMs(last.openingRound)];
-      const opened = await this.#nodes.call(scope, { roles: ["gateways"], dueAtMs }, async (gateway, signal) => {
-        const key = (await gateway.auctionProofs.getAuctionProof(request, { signal })).proof?.release?.key ?? new Uint8Array();
-        return { ...(await openAuctionBid(chain, bid, key)), auctionKey: encodeHex(key) };
-      });
+      const auctionKey = encodeHex(await this.#auctions.waitKey(scope, last));
+      const opened = { ...(await openBid(chain, getAuctionKeySource(last), bid, auctionKey)), auctionKey };
       const inclusion = await this.checkInclusion({ round: bid.round, bidHash: bid.hash }, { ...bound, auction: name, includeDenials: true, acceptIncomplete: options?.acceptIncomplete });
       return { ...opened, inclusion };
     });

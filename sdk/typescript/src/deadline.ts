@@ -65,7 +65,7 @@ export class Scope {
   }
 
   #getLastError(): Error | undefined {
-    return (this.#failureSource && this.#failureSource.#lastError) ?? this.#lastError;
+    return (this.#failureSource && this.#failureSource.#getLastError()) ?? this.#lastError;
   }
 
   /** Returns a suffix for an error's message, which is empty if no node has failed. */

@@ -3,6 +3,7 @@
 import { getBackoffMs, Scope } from "./deadline.js";
 import { RefusalError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
+import { SharedQueries } from "./query-batches.js";
 import type { TimedStatus } from "./schedule.js";
 import type { SealedBid } from "./sealed.js";
 
@@ -71,18 +72,11 @@ interface TriggerObservation {
   isOffsetApproximate?: boolean;
 }
 
-interface SharedQuery {
-  /** Ends with the last caller. */
-  scope: Scope;
-  callerCount: number;
-  result: Promise<unknown>;
-}
-
 export class TriggerTracker {
   #latest: TriggerObservation | undefined;
   /** The highest round whose key this client has verified. No unsigned report overrules it. */
   #releasedRound = 0;
-  #query: SharedQuery | undefined;
+  readonly #queries = new SharedQueries<number>();
   /** The local clock minus the monotonic one, at the latest report. It changes if the local clock steps. */
   #clockOriginMs = 0;
 
@@ -171,21 +165,7 @@ export class TriggerTracker {
 
   /** Records a node's report. Concurrent calls share one query, because thousands would delay each other and their bids. */
   async #refreshObservation(scope: Scope): Promise<void> {
-    const query = (this.#query ??= this.#startQuery());
-    query.callerCount++;
-    scope.reportFailuresOf(query.scope);
-    try {
-      await scope.sleep(Infinity, query.result);
-      await query.result;
-    } finally {
-      if (--query.callerCount === 0) query.scope.end();
-    }
-  }
-
-  #startQuery(): SharedQuery {
-    const scope = new Scope();
-    scope.signal.addEventListener("abort", () => (this.#query = undefined));
-    return { scope, callerCount: 0, result: scope.run(async () => this.recordStatus(await this.waitConclusiveStatus(scope))) };
+    await this.#queries.runQuery(scope, "", async (query) => this.recordStatus(await this.waitConclusiveStatus(query)));
   }
 
   /**

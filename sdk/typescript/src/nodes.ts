@@ -83,6 +83,8 @@ export interface CallPlan {
   /** Is asked before a further node joins a silent one, unless another call has seen all the silent ones fail since this one began. */
   tryAddHedge?: () => boolean;
   excluded?: Endpoint[];
+  /** Is asked before the others, whatever its health. */
+  first?: Endpoint;
   /** The number of distinct nodes whose equal refusals end the call. The default is a majority. The call also ends once all have refused. */
   refusalCount?: number;
 }
@@ -204,7 +206,10 @@ export class NodePool {
    */
   call<T>(scope: Scope, plan: CallPlan, attempt: Attempt<T>): Promise<T> {
     const { roles, committee, dueAtMs = 0, baseHedgeDelayMs = HEDGE_DELAY_MS, extraHedgeDelayMs = 0, hedgesSingly, getUploadTimeMs, tryAddHedge, excluded, refusalCount } = plan;
-    const listNodes = () => this.listCandidates(roles, committee).filter((endpoint) => !excluded?.includes(endpoint));
+    const listNodes = () => {
+      const candidates = this.listCandidates(roles, committee).filter((endpoint) => !excluded?.includes(endpoint));
+      return plan.first && candidates.includes(plan.first) ? [...new Set([plan.first, ...candidates])] : candidates;
+    };
     const active = new Map<Endpoint, ActiveAttempt>();
     const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, Refusal>()];
     const timeoutsMs = new Map<Endpoint, number>();

@@ -9,6 +9,33 @@ interface Batch<T> {
   result: Promise<T>;
 }
 
+async function joinBatch<T>(scope: Scope, batch: Batch<T>): Promise<T> {
+  batch.callerCount++;
+  scope.reportFailuresOf(batch.scope);
+  try {
+    await scope.sleep(Infinity, batch.result);
+    return await batch.result;
+  } finally {
+    if (--batch.callerCount === 0) batch.scope.end();
+  }
+}
+
+/** A call joins the running query for its key, so its answer may be older than the call. */
+export class SharedQueries<T> {
+  readonly #running = new Map<string, Batch<T>>();
+
+  runQuery(scope: Scope, key: string, query: (scope: Scope) => Promise<T>): Promise<T> {
+    let batch = this.#running.get(key);
+    if (!batch) {
+      const shared = new Scope();
+      shared.signal.addEventListener("abort", () => this.#running.delete(key));
+      batch = { scope: shared, callerCount: 0, result: shared.run(async () => query(shared)) };
+      this.#running.set(key, batch);
+    }
+    return joinBatch(scope, batch);
+  }
+}
+
 /** A call joins only a query that has not started, so its answer is never older than the call. */
 export class QueryBatcher<T> {
   #next: Batch<T> | undefined;
@@ -19,15 +46,7 @@ export class QueryBatcher<T> {
 
   /** Returns the result of the `query` of the batch's first call. */
   async runQuery(scope: Scope, query: (scope: Scope) => Promise<T>): Promise<T> {
-    const batch = (this.#next ??= this.#createBatch(query));
-    batch.callerCount++;
-    scope.reportFailuresOf(batch.scope);
-    try {
-      await scope.sleep(Infinity, batch.result);
-      return await batch.result;
-    } finally {
-      if (--batch.callerCount === 0) batch.scope.end();
-    }
+    return joinBatch(scope, (this.#next ??= this.#createBatch(query)));
   }
 
   #createBatch(query: (scope: Scope) => Promise<T>): Batch<T> {
@@ -45,5 +64,23 @@ export class QueryBatcher<T> {
       if (this.#next === batch) this.#next = undefined;
     });
     return batch;
+  }
+}
+
+/** Has a `QueryBatcher` for each key that has a caller. */
+export class KeyedQueryBatcher<T> {
+  readonly #entries = new Map<string | number, { batcher: QueryBatcher<T>; callerCount: number }>();
+
+  constructor(private readonly maxDelayMs: number) {}
+
+  async runQuery(scope: Scope, key: string | number, query: (scope: Scope) => Promise<T>): Promise<T> {
+    const entry = this.#entries.get(key) ?? { batcher: new QueryBatcher<T>(this.maxDelayMs), callerCount: 0 };
+    this.#entries.set(key, entry);
+    entry.callerCount++;
+    try {
+      return await entry.batcher.runQuery(scope, query);
+    } finally {
+      if (--entry.callerCount === 0) this.#entries.delete(key);
+    }
   }
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { verifyHistory } from "../dist/auction-records.js";
-import { createSealFunction, getAuctionKeySource, openAuctionBid, padPayload } from "../dist/bid.js";
+import { checkAuctionKey, createSealFunction, getAuctionKeySource, openBid, padPayload } from "../dist/bid.js";
 import { Chain } from "../dist/chain.js";
 import { Encapsulator } from "../dist/curve.js";
 import { RosterChangeSchema } from "../dist/generated/tuvalo/v1/network_pb.js";
@@ -54,7 +54,8 @@ test("an auction's bid has the bytes of the Go code, and opens only with the auc
     const seal = await createSealFunction(selected, source, bids.round, trader, encapsulator.encapsulate(BigInt(`0x${vector.scalar}`)));
     const bid = await seal(padPayload(decodeHex(vector.payload)), vector.bid_id, decodeHex(vector.nonce));
     assert.deepEqual([bid.isAuction, bid.bytes], [true, decodeHex(vector.sealed)]);
-    assert.deepEqual(await openAuctionBid(selected, bid, decodeHex(bids.round_key)), { status: "ok", payload: vector.payload });
-    await assert.rejects(openAuctionBid(selected, bid, decodeHex(readVectors("bid").round_key)), VerificationError);
+    checkAuctionKey(selected.auction, decodeHex(bids.round_key));
+    assert.deepEqual(await openBid(selected, getAuctionKeySource(selected.auction), bid, bids.round_key), { status: "ok", payload: vector.payload });
+    assert.throws(() => checkAuctionKey(selected.auction, decodeHex(readVectors("bid").round_key)), VerificationError);
   }
 });

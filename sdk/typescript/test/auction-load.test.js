@@ -1,0 +1,75 @@
+// Concurrent calls about auctions share their requests.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { defaultFetch } from "../dist/fetch-node.js";
+import { Client, parseBid, TraderKey } from "../dist/index.js";
+import { startDevnet, waitUntil } from "./support/devnet.js";
+
+const OPTIONS = { timeoutMs: 120_000 };
+const CALL_COUNT = 200;
+
+const devnet = await startDevnet();
+after(() => devnet.stop());
+const trader = await TraderKey.fromPem(devnet.traderPem);
+const runAuction = (line) => devnet.runAsExchange("auction", ...line.split(" "));
+const runConcurrently = (call) => Promise.all(Array.from({ length: CALL_COUNT }, call));
+
+/** Returns a client, its requests to the auction service, and a function that may replace their answers. */
+function createClient(options, replaceAnswer = () => undefined) {
+  const requests = [];
+  const send = (url, init) => {
+    if (!url.includes(".AuctionService/")) return defaultFetch(url, init);
+    const request = { url, isPending: true };
+    requests.push(request);
+    return (replaceAnswer(url) ?? defaultFetch(url, init)).finally(() => (request.isPending = false));
+  };
+  return { client: new Client(devnet.networkFile, { ...options, fetch: send }), requests };
+}
+
+test("saved bids share the lookup of their auction", async () => {
+  await runAuction("create saved --close +3000");
+  const sealer = new Client(devnet.networkFile);
+  const bid = await sealer.sealAuctionBid(trader, await sealer.getAuction("saved", OPTIONS), "1", OPTIONS);
+  const { client, requests } = createClient();
+  for (const { bidHash } of await runConcurrently(async () => client.submit(await parseBid(bid.bytes), OPTIONS))) assert.equal(bidHash, bid.hash);
+  assert.ok(requests.length < CALL_COUNT / 2, `${requests.length} requests`);
+});
+
+test("bids for a state past its cutoff share the query for the current close", async () => {
+  const { client, requests } = createClient({ sendMarginMs: 600_000 });
+  await runAuction("create burst --close +500 --latest +4000");
+  const created = await client.getAuction("burst", OPTIONS);
+  await runAuction("postpone burst --close +3000");
+  const states = await runConcurrently(() => client.getAuction("burst", OPTIONS));
+  assert.notEqual(states[0].closingRounds, states[1].closingRounds);
+  const bids = await Promise.all(Array.from({ length: CALL_COUNT / 2 }, () => client.sealAuctionBid(trader, created, "1", OPTIONS)));
+  for (const { round } of bids) assert.equal(round, states[0].closingRounds[1]);
+  assert.ok(requests.length < CALL_COUNT / 2, `${requests.length} requests`);
+});
+
+test("waits for many auctions hold few connections, and see each change although one gateway lists nothing", async () => {
+  const names = Array.from({ length: 8 }, (_, index) => `watched-${index}`);
+  await Promise.all(names.map((name) => runAuction(`create ${name} --close +3000 --cancellable`)));
+  const sealer = new Client(devnet.networkFile);
+  const bid = await sealer.sealAuctionBid(trader, await sealer.getAuction(names[0], OPTIONS), "1", OPTIONS);
+  let emptyListOrigin;
+  const { client, requests } = createClient({}, (url) => {
+    if (!url.endsWith("/ListAuctions") || new URL(url).origin !== (emptyListOrigin ??= new URL(url).origin)) return undefined;
+    return Promise.resolve(new Response(new Uint8Array(), { headers: { "Content-Type": "application/proto" } }));
+  });
+  await client.getAuction(names[0], OPTIONS);
+  const checks = runConcurrently(() => assert.rejects(client.checkAuctionBid(bid, OPTIONS), { reason: "auction_cancelled" }));
+  const statuses = new Map();
+  const watches = Promise.all(names.map(async (name) => {
+    for await (const { status } of client.watchAuction(name)) statuses.set(name, status);
+  }));
+  await waitUntil("each watch has its first state", () => statuses.size === names.length);
+  await runAuction(`cancel ${names.at(-1)}`);
+  await waitUntil("the watch sees the cancellation", () => statuses.get(names.at(-1)) === "cancelled");
+  // A long poll and its repetition at each gateway, and the hedges of one list.
+  const pendingCount = requests.filter(({ isPending }) => isPending).length;
+  await Promise.all(names.slice(0, -1).map((name) => runAuction(`cancel ${name}`)));
+  await Promise.all([checks, watches]);
+  assert.ok(pendingCount <= 4 * devnet.gateways.length, `${pendingCount} requests were pending`);
+  assert.deepEqual([...new Set(statuses.values())], ["cancelled"]);
+});
