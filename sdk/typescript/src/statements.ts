@@ -214,6 +214,8 @@ export async function verifyBidRoot(chain: Chain, round: number, root: wire.BidR
 export async function verifyInclusion(chain: Chain, round: number, bidHash: string, { root, leaves }: wire.GetInclusionResponse): Promise<MerkleProof> {
   const subject = `bid root of round ${round}`;
   if (!root || leaves.length > 2) throw new VerificationError(`${subject} is missing or has more than 2 leaves`);
+  // This SDK never asks for such a root, and its results could not show the label.
+  if (root.isUnwitnessed) throw new VerificationError(`${subject} is labelled as unwitnessed, so a restore may still change its bids; ask for the proof again`);
   const signed = await verifyBidRoot(chain, round, root);
   if (root.bidCount === 0n && !equalBytes(root.root, computeTreeRoot([]))) throw new VerificationError(`${subject} has 0 bids, but is not that of an empty tree`);
   const decoded = leaves.map((leaf) => {
