@@ -269,7 +269,9 @@ export class Client {
   /** Asks a gateway only if a bid would miss `knownRound`, because a postponement may have been acknowledged since. */
   async #findClosingRound(name: string, knownRound: number, options: CallOptions | undefined): Promise<number> {
     const marginMs = Math.max(this.#auctions.cutoffMarginMs, this.#submitter.sendMarginMs);
-    if (Date.now() + marginMs < this.#genesis.getTriggerTimeMs(knownRound) && !this.#triggers.isDueNow(knownRound, marginMs)) return knownRound;
+    // The local clock may be slow, which only a node's report shows.
+    const isMissed = Date.now() + marginMs >= this.#genesis.getTriggerTimeMs(knownRound) || (await this.#checkDue(knownRound, options)) || this.#triggers.isDueNow(knownRound, marginMs);
+    if (!isMissed) return knownRound;
     return (await this.getAuction(name, options)).closingRounds.at(-1) ?? knownRound;
   }
 
@@ -556,9 +558,13 @@ export class Client {
     if (leadMs > 0 && timeoutMs > DEFAULT_TIMEOUT_MS - CLOCK_QUERY_DELAY_MS) scope.setTimeout(timeoutMs);
   }
 
+  async #checkDue(round: number, options: CallOptions | undefined): Promise<boolean> {
+    return this.#triggers.decideDue(round) ?? this.#run(options, (scope) => this.#triggers.queryDue(scope, round));
+  }
+
   /** Makes `submit` refuse bids once their key may be public. The refusal waits until then, so that a caller handles a late bid in one place. */
   async #markIfDue(sealPlaintext: SealPlaintext, round: number, options: CallOptions | undefined): Promise<SealPlaintext> {
-    const isDue = this.#triggers.decideDue(round) ?? (await this.#run(options, (scope) => this.#triggers.queryDue(scope, round)));
+    const isDue = await this.#checkDue(round, options);
     return async (plaintext, id) => {
       const bid = await sealPlaintext(plaintext, id);
       deliveries.set(bid, { isDue: (leadMs = this.#submitter.sendMarginMs) => isDue || this.#triggers.isDueNow(round, leadMs), possibleStoreCount: 0, sentCopyCount: 0, unconfirmedCopyCount: 0 });

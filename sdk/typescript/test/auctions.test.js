@@ -81,3 +81,16 @@ test("a state whose close has passed its cutoff seals for the postponed close", 
   const receipt = await client.submit(await client.sealAuctionBid(trader, created, "1250", OPTIONS), OPTIONS);
   assert.ok(receipt.round > created.closingRounds[0]);
 });
+
+test("a new client with a slow clock seals for the postponed close", async (t) => {
+  const devnet = await startDevnet({ gatewayCount: 1 });
+  t.after(() => devnet.stop());
+  await devnet.runAsExchange("auction", "create", "tender", "--close", "+55", "--latest", "+3000");
+  const created = await new Client(devnet.networkFile).getAuction("tender", OPTIONS);
+  await devnet.runAsExchange("auction", "postpone", "tender", "--close", "+2000");
+  const getTime = Date.now;
+  t.mock.method(Date, "now", () => getTime() - 240_000);
+  const [client, trader] = [new Client(devnet.networkFile, { sendMarginMs: 60_000 }), await TraderKey.fromPem(devnet.traderPem)];
+  const receipt = await client.submit(await client.sealAuctionBid(trader, created, "1250", OPTIONS), OPTIONS);
+  assert.ok(receipt.round > created.closingRounds[0]);
+});
