@@ -297,6 +297,28 @@ func TestWorkingGroupDiscardsARoundThatNoGatewayHolds(t *testing.T) {
 	d.waitForCompleteHistories(len(gateways))
 }
 
+func TestRestoreKeepsTheMarkOfALaterDiscard(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	gateway := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})[network.RoleGateway][0]
+	discardedRound := d.submitBid("discarded")
+	d.runCommand("round get +1 %s", networkFlags)
+	keptRound := d.submitBid("kept")
+	d.runCommand("round get %d %s", keptRound+10, networkFlags)
+	restoreBackups := d.backUpNodes(gateway)
+	gateway.Stop()
+	d.deleteRounds(gateway, discardedRound)
+	d.startNodes(gateway)
+	d.requireBid(keptRound, "kept", "")
+	d.recoverGroup(gateway, "--discard-lost-rounds")
+	d.requireFailure("may be incomplete", "round open %d --key exchange.key %s", discardedRound, networkFlags)
+
+	restoreBackups()
+	d.requireFailure("may be incomplete", "round open %d --key exchange.key %s", discardedRound, networkFlags)
+	d.requireBid(discardedRound, "discarded", "--accept-incomplete")
+	d.requireBid(keptRound, "kept", "")
+}
+
 func (d *deployment) waitForCompleteHistories(gatewayCount int) {
 	d.Helper()
 	wait.Until(d, wait.NewCheck("complete histories", func() bool {

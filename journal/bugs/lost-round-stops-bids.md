@@ -30,6 +30,9 @@ A bid of a lost round is now unknown unless its own round has a record. The same
 - The live page called the lost bid's receipt missing. It now searches by the receipt's round.
 - A lookup at a peer named no round, so after the restore a gateway with an incomplete index failed the whole batch. At wire level 4 the request carries the rounds, which costs 8 bytes a bid.
 
+The lookup still fails for such an ID. Refusing the reuse would stop all bids again, because nobody knows the lost IDs, and a lookup's response has room for one bid.
+`admission.TestLookupFindsABidWhoseIDWasReusedWhileItsRoundWasLost` is the expected failure.
+
 ## Tests
 
 `TestBidOfALostRoundIsNotDeniedAfterItsIDIsUsedAgain`, `TestPeerSelectsTheBidOfTheSubmittedRoundAmongTwoWithOneID`,

@@ -20,19 +20,23 @@ import (
 // An auction expires with the round that was the last closed one when it ended. So it has the retention of
 // the rounds, with all of their protection against wrong clocks and outages, and needs no clock of its own.
 
-// RetainedAuction is an auction of which the log has bids.
+// RetainedAuction is an auction of which the log has bids, or of which a disk may have lost ones.
 type RetainedAuction struct {
 	Number auction.Number
-	// SetKeys ascends, and has each set with bids.
+	// SetKeys ascends, and has each set with bids, and each that was passed as marked.
 	SetKeys []network.Round
 	// HasEnded follows EndAuctions. IsDue is set once ExpireAuction would take effect.
 	HasEnded, IsDue bool
 }
 
 // ListRetainedAuctions returns the auctions that have bids in this replica's state, in order of their first sets.
-func (l *Log) ListRetainedAuctions() (retained []RetainedAuction, err error) {
+// It adds the unexpired ones of markedKeys, because the files of a discarded set remain until its auction expires.
+func (l *Log) ListRetainedAuctions(markedKeys ...network.Round) (retained []RetainedAuction, err error) {
 	err = l.viewWithProgress(func(state pebble.Reader, progress *Progress) error {
 		keys, err := listAuctionSets(state)
+		keys = append(keys, slices.DeleteFunc(slices.Clone(markedKeys), l.machine.store.IsAuctionExpired)...)
+		slices.Sort(keys)
+		keys = slices.Compact(keys)
 		indexes := map[auction.Number]int{}
 		for i := 0; i < len(keys) && err == nil; i++ {
 			number := setkey.GetNumber(keys[i])
@@ -85,14 +89,27 @@ func (m *Machine) isAuctionExpired(number auction.Number) bool {
 func (l *Log) ExpireAuction(ctx context.Context, due RetainedAuction) error {
 	command := statekv.AppendUint64([]byte{commandExpireAuction}, due.Number)
 	for _, key := range due.SetKeys {
-		hashes, err := l.ReadBidHashes(key, 0)
-		if err != nil {
+		if set, err := l.readAuctionSet(ctx, key); err != nil {
 			return err
+		} else if set.BidCount > 0 {
+			command, _ = binary.Append(command, binary.BigEndian, set) // The type has a fixed size.
 		}
-		command, _ = binary.Append(command, binary.BigEndian, proof.ComputeBidSet(key, hashes)) // The type has a fixed size.
 	}
 	_, err := l.group.Propose(ctx, command)
 	return err
+}
+
+// readAuctionSet prefers the anchor, so that a set expires also if no gateway has its bids. A marked set can differ from its anchor.
+func (l *Log) readAuctionSet(ctx context.Context, key network.Round) (proof.BidSet, error) {
+	bidCount, countErr := l.ReadBidCount(key)
+	anchors, err := l.readAnchors(ctx, key, 1)
+	if err = errors.Join(countErr, err); err != nil || bidCount == 0 {
+		return proof.ComputeBidSet(key, nil), err
+	} else if anchor := anchors[0]; anchor != nil && anchor.BidCount == bidCount && !l.GetIncompleteRounds().Contains(key) {
+		return anchor.BidSet, nil
+	}
+	hashes, err := l.ReadBidHashes(key, 0)
+	return proof.ComputeBidSet(key, hashes), err
 }
 
 func (m *Machine) applyExpireAuction(batch *pebble.Batch, body []byte) ([]byte, error) {

@@ -1,7 +1,7 @@
 // Package rebuild prepares the first commands of a new generation, when an operator recovers a market from one survivor.
 //
 // The survivor's log may lack confirmed commands. So the new generation marks every round that may have lost
-// a bid, and repeats from the witnesses what must not be undone: closes, revocations, full rounds and anchors.
+// a bid, and repeats from the witnesses what must not be undone: closes, revocations, full rounds, anchors and the marks of discards.
 // If the market has had a consumer, it also suspends the expiry.
 package rebuild
 
@@ -81,6 +81,7 @@ func (r *Rebuilder) PrepareRebuild(
 	if _, err := r.newRecoveryMark(); err != nil {
 		return nil, err
 	}
+	r.Witness.RecordDiscard(r.listDiscardedSets(repaired.lost))
 	grant, err := claimGeneration(max(scheduled.First, r.Log.GetProgress().ClosedThrough+1))
 	if err != nil {
 		return nil, err
@@ -101,6 +102,7 @@ func (r *Rebuilder) PrepareRebuild(
 		Segments:           repaired.lost,
 		RevokedCredentials: slices.DeleteFunc(append(grant.ListRevokedCredentials(), bidlog.UnboundGrantsID), r.Log.IsCredentialRevoked),
 	}
+	loss.UncertainRounds = loss.UncertainRounds.Union(r.Witness.GetDiscardedRounds())
 	var traderChanges [][]byte
 	err = r.Group.View(func(state pebble.Reader) error {
 		revisions, err := bidlog.ReadTraderRevisions(state)
@@ -191,6 +193,9 @@ func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
 	defer cancel()
+	if err := r.Witness.ConfirmDiscard(ctx, r.listDiscardedSets(lost)); err != nil {
+		return err
+	}
 	if len(lost.Archive) > 0 && r.Group.GetActiveFormat() >= bidlog.ProofLossFormat {
 		now, err := r.GetRegistryTime()
 		if err == nil {
@@ -200,12 +205,21 @@ func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) err
 			return err
 		}
 	}
-	if err := errors.Join(r.Log.DiscardRoundsAt(ctx, version, lost), r.Log.WaitCurrent(ctx)); errors.Is(err, bidlog.ErrDiscardOutdated) {
+	if err = errors.Join(r.Log.DiscardRoundsAt(ctx, version, lost), r.Log.WaitCurrent(ctx)); err == nil {
+		// Further rounds may have been settled meanwhile, and a restore from before the discard must need a recovery.
+		err = r.Witness.ConfirmDiscard(ctx, r.listDiscardedSets(lost))
+	}
+	if errors.Is(err, bidlog.ErrDiscardOutdated) {
 		return fmt.Errorf(`%w; repeat the command if "tuvalo status" still names lost rounds`, bidlog.ErrDiscardOutdated)
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", replicaadmin.ErrOutcomeUnknown, err)
 	}
 	return nil
+}
+
+// listDiscardedSets returns the sets that a discard of lost marks in this replica's state.
+func (r *Rebuilder) listDiscardedSets(lost segment.Rounds) roundset.Set {
+	return lost.Bids.Union(lost.Archive.Intersect(roundset.New(1, r.Log.GetProgress().SettledThrough)))
 }
 
 func (r *Rebuilder) newRecoveryMark() (bidlog.RecoveryMark, error) {

@@ -3,11 +3,14 @@ package retention
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -27,7 +30,7 @@ func (e AuctionExpirer) RunPass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	progress := e.Log.GetProgress()
-	retained, err := e.Log.ListRetainedAuctions()
+	retained, err := e.Log.ListRetainedAuctions(e.listMarkedSets()...)
 	var ended []auction.Number
 	for _, stored := range retained {
 		// The stored end can be too early: an earlier version may have committed it, or a leader from before a recovery.
@@ -42,6 +45,15 @@ func (e AuctionExpirer) RunPass(ctx context.Context) error {
 		err = cmp.Or(e.Log.EndAuctions(ctx, ended), err)
 	}
 	return err
+}
+
+// listMarkedSets omits the keys that a recovery has marked although no auction has them.
+func (e AuctionExpirer) listMarkedSets() []network.Round {
+	marked := setkey.SelectAuctions(e.Log.GetIncompleteRounds())
+	if len(marked) == 0 {
+		return nil
+	}
+	return slices.Collect(e.Auctions.ListSets(roundset.New(1, setkey.MaxRound)).Intersect(marked).All())
 }
 
 // hasEndedBy reports whether the auction was opened or cancelled in round or earlier. Consumers protect an auction only through that round.

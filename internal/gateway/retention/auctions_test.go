@@ -10,12 +10,16 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/retention"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 func TestRetentionOfAnAuctionStartsWithItsKeyOrItsCancellation(t *testing.T) {
@@ -83,4 +87,60 @@ func TestAuctionDoesNotExpireBeforeTheRoundOfItsOpeningOrCancellation(t *testing
 			require.Empty(t, expireThrough(500))
 		})
 	}
+}
+
+// newLostAuction returns an opened auction with one stored bid, whose file is deleted, and a function that lets its retention pass.
+func newLostAuction(t *testing.T) (cluster *bidlogtest.Cluster, set proof.BidSet, passRetention func() error) {
+	cluster = bidlogtest.NewCluster(t)
+	records := auctiontest.New(t, cluster.Network)
+	records.CommitCommands(2, records.NewCreate("opened", 500, 500))
+	records.CommitLocks(600)
+	submission := cluster.SealMany(cluster.NewAuctionSealer(1, 500).Encapsulate(cluster.EnrollTrader("trader", 0)), 1)[0]
+	cluster.Submit(submission)
+	cluster.CloseRounds(700, 700)
+	require.NoError(t, cluster.Leader.History.Sync())
+	require.NoError(t, cluster.Leader.Directory.RemoveFile(segment.GetBidsID(submission.GetSetKey()).String()))
+	cluster.Leader.Restart()
+	copied, err := auctionlog.Open(datadirtest.Open(t, vfs.NewMem()), func() *network.Chain { return cluster.Chain })
+	require.NoError(t, err)
+	require.NoError(t, copied.Append(t.Context(), records.Records...))
+	expirer := retention.AuctionExpirer{
+		Log: cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return 1 },
+	}
+	return cluster, proof.ComputeBidSet(submission.GetSetKey(), []network.Hash{submission.Hash}), func() error {
+		require.NoError(t, expirer.RunPass(t.Context()))
+		require.NoError(t, cluster.Leader.ExpireRounds(t.Context(), 700, network.Hash{}))
+		return expirer.RunPass(t.Context())
+	}
+}
+
+func TestAuctionWhoseOnlySetWasDiscardedExpires(t *testing.T) {
+	cluster, set, passRetention := newLostAuction(t)
+	require.NoError(t, cluster.Leader.DiscardRounds(t.Context(), segment.Rounds{Bids: roundset.New(set.Round, set.Round)}))
+	require.NoError(t, passRetention())
+	require.True(t, cluster.Leader.History.IsAuctionExpired(set.Round))
+	expired, err := cluster.Leader.ReadBidSet(t.Context(), set.Round)
+	require.NoError(t, err)
+	require.Equal(t, proof.ComputeBidSet(set.Round, nil), expired)
+	retained, err := cluster.Leader.ListRetainedAuctions(set.Round)
+	require.NoError(t, err)
+	require.Empty(t, retained)
+}
+
+func TestLostSetOfAnAuctionExpiresWithTheRootOfItsAnchor(t *testing.T) {
+	cluster, set, passRetention := newLostAuction(t)
+	require.NoError(t, cluster.Leader.StoreAnchors(t.Context(), []proof.Anchor{{BidSet: set, Signatures: []network.Vote{{}}}}))
+	require.NoError(t, passRetention())
+	expired, err := cluster.Leader.ReadBidSet(t.Context(), set.Round)
+	require.NoError(t, err)
+	require.Equal(t, set, expired)
+}
+
+func TestLostSetOfAnAuctionExpiresWithoutAnAnchor(t *testing.T) {
+	cluster, set, passRetention := newLostAuction(t)
+	err := passRetention()
+	knownbug.ExpectFailure(t, "a lost set without an anchor keeps its auction until an operator discards it", func(t require.TestingT) {
+		require.NoError(t, err)
+		require.True(t, cluster.Leader.History.IsAuctionExpired(set.Round))
+	})
 }

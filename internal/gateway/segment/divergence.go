@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -16,7 +17,11 @@ import (
 // Their checksums are valid, so only a running hash can refute them, and a salvage has none. The gateway therefore
 // records which segments may be affected, before it follows the new history. The discard of an unsettled round supersedes its bids too.
 
-const divergenceName = "divergence"
+// The record has a copy, because its loss makes a salvage distrust the whole archive.
+const (
+	divergenceName     = "divergence"
+	divergenceCopyName = "divergence-copy"
+)
 
 // divergence says where a disk may have records of a superseded history. It is stored as an Inventory.
 type divergence struct {
@@ -32,22 +37,33 @@ type divergence struct {
 type divergenceFile struct {
 	files   *fileSet
 	current atomic.Pointer[divergence]
+	// needsSave is set while only one of the two files has current.
+	needsSave bool
 }
 
 func (f *divergenceFile) get() divergence { return *f.current.Load() }
 
-// load assumes that every segment may differ if the file is damaged, or absent although the disk follows a fork.
+// load assumes that every segment may differ if both files are damaged, or absent although the disk follows a fork.
 // It writes nothing, so that a gateway starts on a full disk.
 func (f *divergenceFile) load(forkID uint64) error {
 	f.current.Store(&divergence{})
 	data, err := f.files.directory.ReadFileAtStart(f.files.getName(divergenceName))
-	if errors.Is(err, datadir.ErrNotFound) && forkID == 0 {
-		return nil
-	} else if err != nil && !datadir.IsLost(err) {
+	if err != nil && !datadir.IsLost(err) {
 		return err
 	}
-	if stored, err := ParseInventory(data); err == nil {
+	copied, _ := f.files.directory.ReadFile(f.files.getName(divergenceCopyName)) // The parser refuses the result of any error.
+	stored, parseErr := ParseInventory(data)
+	isValid := parseErr == nil
+	if !isValid {
+		// A version without the copy may have followed a later fork.
+		stored, parseErr = ParseInventory(copied)
+		isValid = parseErr == nil && stored.ForkID >= forkID
+	}
+	if isValid {
 		f.current.Store(&divergence{stored.ForkID, stored.SettledThrough, stored.Missing})
+		f.needsSave = !bytes.Equal(data, copied)
+		return nil
+	} else if errors.Is(err, datadir.ErrNotFound) && forkID == 0 {
 		return nil
 	}
 	segments, err := f.files.listSegments(func(ID) bool { return true })
@@ -57,10 +73,14 @@ func (f *divergenceFile) load(forkID uint64) error {
 
 func (f *divergenceFile) save(next divergence) error {
 	stored := Inventory{ForkID: next.forkID, SettledThrough: next.commonThrough, Missing: next.segments}
-	if err := f.files.directory.WriteFile(f.files.getName(divergenceName), stored.Encode()); err != nil {
-		return err
+	// The copy comes first, so that it is never the older one.
+	for _, name := range []string{divergenceCopyName, divergenceName} {
+		if err := f.files.directory.WriteFile(f.files.getName(name), stored.Encode()); err != nil {
+			return err
+		}
 	}
 	f.current.Store(&next)
+	f.needsSave = false
 	return nil
 }
 
@@ -82,7 +102,7 @@ func (f *divergenceFile) addSegments(forkID uint64, commonThrough network.Round,
 // pruneDivergence removes the archive segments that are verified and synced, and the rounds once all have expired.
 // It requires syncMutex.
 func (s *Store) pruneDivergence() error {
-	next, hasChanged := s.divergence.get(), false
+	next, hasChanged := s.divergence.get(), s.divergence.needsSave
 	if bids := next.segments.Bids; len(bids) > 0 {
 		if view := s.getSegmentView(ID{}); view.Fork.ID == next.forkID && setkey.SelectRounds(bids).GetHighest() <= view.ExpiredThrough {
 			next.segments.Bids, hasChanged = nil, true

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -177,5 +178,56 @@ func TestSegmentThatAFullDiskHasDeletedIsNotDamageAfterAStop(t *testing.T) {
 		s, err = Open(Config{Directory: s.directory, Log: s.log})
 		require.NoError(t, err)
 		require.Zero(t, s.GetExpiredThrough())
+	})
+}
+
+func TestAuctionThatAFullDiskHasDeletedIsNotDamageAfterAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := faultfs.NewQuotaFS(vfs.NewMem())
+		s := openStore(t, disk)
+		s.directory.RetryWhileFull(t.Context())
+		require.NoError(t, s.FinalizeRound(proof.BidSet{Round: testRound}))
+		s.Expire(testRound)
+		storedView, expired, retained := s.view, GetBidsID(setkey.Make(1, 9)), GetBidsID(setkey.Make(2, 9))
+		storedView.Extents = map[ID]Extent{expired: {Count: 1, Size: 100}, retained: {Count: 1, Size: 100}}
+		require.NoError(t, s.directory.WriteFile(expired.String(), nil))
+		require.NoError(t, s.Sync())
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		listDamagedFiles := func() (names []string) {
+			findings, err := Verify(Config{Directory: s.directory}, storedView)
+			require.NoError(t, err)
+			for _, damage := range findings {
+				names = append(names, damage.File)
+			}
+			return names
+		}
+
+		disk.SetFree(0, 0)
+		var write errgroup.Group
+		write.Go(func() error { return s.directory.WriteFile("log", nil) })
+		synctest.Wait()
+		s.ExpireAuction(1, nil)
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)
+		require.NoError(t, write.Wait())
+		requireRoundFiles(t, s)
+		require.Equal(t, []string{retained.String()}, listDamagedFiles())
+
+		time.Sleep(time.Hour)
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		require.Equal(t, []string{expired.String(), retained.String()}, listDamagedFiles(), "the marker no longer names the auction")
+	})
+}
+
+func FuzzParseExpiryMarker(f *testing.F) {
+	f.Add("expired-1-2")
+	f.Add("expired-0-9_1-3_7-7")
+	f.Add("expired-0-9_7-7_3-1")
+	f.Fuzz(func(t *testing.T, name string) {
+		marker, _ := parseExpiryMarker(name)
+		parsed, isValid := parseExpiryMarker(marker.getName())
+		require.True(t, isValid)
+		require.Equal(t, marker, parsed)
 	})
 }

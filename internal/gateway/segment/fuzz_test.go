@@ -13,7 +13,7 @@ import (
 )
 
 func FuzzReadInventoryFile(f *testing.F) {
-	f.Add((&inventoryFile{1, 2, Inventory{Sequence: 3}}).encode())
+	f.Add((&inventoryFile{removedThrough: 1, expiredThrough: 2, inventory: Inventory{Sequence: 3}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		files := openStore(t, vfs.NewMem()).files
 		require.NoError(t, files.directory.WriteFile(files.getName(inventoryName), data))

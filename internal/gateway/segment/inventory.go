@@ -167,6 +167,8 @@ type inventoryFile struct {
 	// although the stored state can be older than their expiry.
 	removedThrough, expiredThrough network.Round
 	inventory                      Inventory
+	// expiredAuctions is that of the expiryMarker, and is not stored in the file.
+	expiredAuctions roundset.Set
 }
 
 func (f *inventoryFile) encode() []byte {
@@ -188,7 +190,7 @@ func readInventoryFile(files *fileSet) (file inventoryFile, err error) {
 	markers, err := listExpiryMarkers(files)
 	for _, marker := range markers {
 		if marker.forkID == file.inventory.ForkID {
-			file.expiredThrough = max(file.expiredThrough, marker.through)
+			file.expiredThrough, file.expiredAuctions = max(file.expiredThrough, marker.through), file.expiredAuctions.Union(marker.auctions)
 		}
 	}
 	return file, err

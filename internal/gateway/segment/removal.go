@@ -57,7 +57,7 @@ func (s *Store) MeasureUsage() datadir.Usage {
 // a crash. On a full disk it cannot wait, because the Sync needs the space, so it updates the expiryMarker instead.
 func (s *Store) RemoveExpired(ctx context.Context) error {
 	s.mutex.Lock()
-	marker, isFull := expiryMarker{s.held.ForkID, s.removableThrough}, s.directory.IsFull()
+	marker, isFull := expiryMarker{forkID: s.held.ForkID, through: s.removableThrough}, s.directory.IsFull()
 	if isFull {
 		marker.through = max(s.view.ExpiredThrough, s.knownExpiredThrough)
 	}
@@ -92,10 +92,19 @@ type remover struct {
 	listedAt time.Time
 	// hasMarker is true once it has found or written the expiryMarker.
 	hasMarker bool
+	// markedAt is the time of the first pass, or of the last on a full disk. isMarkerCleared follows clearMarkedAuctions.
+	markedAt        time.Time
+	isMarkerCleared bool
 }
 
 // removeRounds deletes the rounds above removedThrough, up to that of marker.
 func (r *remover) removeRounds(ctx context.Context, removedThrough network.Round, marker expiryMarker, isDiskFull bool) error {
+	if isDiskFull || r.markedAt.IsZero() {
+		r.markedAt, r.isMarkerCleared = time.Now(), false
+		marker.auctions = r.auctions.numbers.FillSmallestGaps(maxMarkedRangeCount)
+	} else if !r.isMarkerCleared && time.Since(r.markedAt) >= auctionRemovalDelay {
+		r.isMarkerCleared = clearMarkedAuctions(r.files) == nil
+	}
 	if isDiskFull || !r.hasMarker {
 		// A failure must not prevent the removals that free the disk.
 		r.hasMarker = writeExpiryMarker(r.files, marker, isDiskFull) == nil

@@ -125,7 +125,8 @@ func Verify(config Config, view View) ([]datadir.Damage, error) {
 		return failure == nil
 	}
 	var skipped Rounds
-	if stored, err := readInventoryFile(s.files); err == nil {
+	stored, err := readInventoryFile(s.files)
+	if err == nil {
 		skipped, view.ExpiredThrough = stored.inventory.FindMissing(view), max(view.ExpiredThrough, stored.expiredThrough)
 	} else if view.Sequence > 0 || !errors.Is(err, datadir.ErrNotFound) {
 		record(s.files.getName(inventoryName), err)
@@ -140,7 +141,7 @@ func Verify(config Config, view View) ([]datadir.Damage, error) {
 		if err == nil && size > 0 && name != s.files.getFileName(id) {
 			requiredIndexes[s.files.packs.GetIndexName(id.Round)] = true
 		}
-		return err == nil || record(name, err)
+		return err == nil || errors.Is(err, datadir.ErrNotFound) && isAuctionIn(stored.expiredAuctions, id.Round) || record(name, err)
 	})
 	for name := range requiredIndexes {
 		if _, err := s.directory.FS.Stat(s.directory.Join(name)); errors.Is(err, datadir.ErrNotFound) {

@@ -33,8 +33,8 @@
 //	history/bid-sets/ROUND  the bid set of a round whose settlement was salvaged; computed again, or fetched from a peer
 //	history/ids/            the ID index; rebuilt from the segments
 //	history/inventory       what this disk has synced; every segment is verified and written again
-//	history/divergence      where records of a superseded history may be; every segment is assumed to have some
-//	history/expired-*       the last round that a full disk has deleted; created again
+//	history/divergence*     where records of a superseded history may be, twice; without both, every segment is assumed to have some
+//	history/expired-*       the last round and the auctions that a full disk has deleted; created again
 //	history/unreadable/     files that were replaced because of a read error; see unreadable.go
 //	history/superseded-*/   rounds in which this gateway was ahead of a rebuilt group; expired as usual
 package segment

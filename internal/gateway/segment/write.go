@@ -109,7 +109,7 @@ func (s *Store) Sync() error {
 	}
 	s.mutex.Lock()
 	expiredThrough := s.view.ExpiredThrough
-	file := inventoryFile{s.files.getRemovedThrough(), max(expiredThrough, s.knownExpiredThrough), s.held}
+	file := inventoryFile{removedThrough: s.files.getRemovedThrough(), expiredThrough: max(expiredThrough, s.knownExpiredThrough), inventory: s.held}
 	s.mutex.Unlock()
 
 	encoded, buffered := file.encode(), s.buffers.startSync()

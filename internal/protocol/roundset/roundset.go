@@ -77,6 +77,16 @@ func CollectRanges(ranges []Range) (set Set) {
 	return set
 }
 
+// FillSmallestGaps returns the smallest superset of s with at most rangeCount ranges.
+func (s Set) FillSmallestGaps(rangeCount int) Set {
+	if len(s) <= rangeCount {
+		return s
+	}
+	gaps := New(s[0].First, s.GetHighest()).Subtract(s)
+	slices.SortStableFunc(gaps, func(a, b Range) int { return cmp.Compare(a.Count(), b.Count()) })
+	return s.Union(CollectRanges(gaps[:len(s)-rangeCount]))
+}
+
 // extend appends next, which must not start before the last range of s. It
 // modifies s and is only for sets under construction.
 func (s Set) extend(next Range) Set {

@@ -38,9 +38,10 @@ func TestRecordWithFullListsIsValid(t *testing.T) {
 	full := &record{
 		Number: maxNumber, GroupId: highest, Term: highest, Index: highest, ClosedRound: highest, FenceTerm: highest,
 		TraderRevision: highest, RevocationRevision: highest, OmitsRevocations: true, Synced: map[string]*peerpb.LogPosition{},
-		Starts:     slices.Repeat([]*peerpb.GenerationStart{{Number: highest, FirstRound: highest}}, maxStartCount),
-		TermStarts: slices.Repeat([]*peerpb.TermStart{{Number: highest, GroupId: highest, Term: highest, Index: highest}}, maxTermStartCount),
-		FullRounds: slices.Repeat([]uint64{highest}, maxFullRoundCount),
+		Starts:          slices.Repeat([]*peerpb.GenerationStart{{Number: highest, FirstRound: highest}}, maxStartCount),
+		TermStarts:      slices.Repeat([]*peerpb.TermStart{{Number: highest, GroupId: highest, Term: highest, Index: highest}}, maxTermStartCount),
+		FullRounds:      slices.Repeat([]uint64{highest}, maxFullRoundCount),
+		DiscardedRounds: slices.Repeat([]uint64{highest}, 2*2*maxDiscardedRangeCount),
 	}
 	for index := range network.MaxGateways {
 		full.Synced[network.Identity{byte(index)}.String()] = &peerpb.LogPosition{Term: highest, Index: highest}

@@ -66,7 +66,7 @@ func selectSyncedFields(r *record) *record {
 	return &record{
 		Number: r.GetNumber(), GroupId: r.GetGroupId(), Starts: r.GetStarts(), Format: r.GetFormat(), TermStarts: r.GetTermStarts(),
 		RevocationRevision: r.GetRevocationRevision(), FullRounds: r.GetFullRounds(), MembershipVersion: r.GetMembershipVersion(),
-		HasConsumers: r.GetHasConsumers(),
+		HasConsumers: r.GetHasConsumers(), DiscardedRounds: r.GetDiscardedRounds(),
 	}
 }
 

@@ -111,6 +111,7 @@ func mergeRecords(own, other *record) *record {
 	merged.UnwitnessedRound = max(own.GetUnwitnessedRound(), other.GetUnwitnessedRound())
 	merged.KeyperClosedRound = max(own.GetKeyperClosedRound(), other.GetKeyperClosedRound())
 	merged.HasConsumers = own.GetHasConsumers() || other.GetHasConsumers()
+	merged.DiscardedRounds = mergeDiscardedRounds(own.GetDiscardedRounds(), other.GetDiscardedRounds())
 	merged.FullRounds = mergeFullRounds(merged.GetClosedRound(), own.GetFullRounds(), other.GetFullRounds())
 	if getGeneration(older) == getGeneration(newer) {
 		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())

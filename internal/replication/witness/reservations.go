@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -47,17 +46,7 @@ func limitRanges(keys roundset.Set, rangeCount int) roundset.Set {
 		return keys
 	}
 	rounds := setkey.SelectRounds(keys)
-	return fillSmallestGaps(rounds, rangeCount).Union(fillSmallestGaps(keys.Subtract(rounds), rangeCount))
-}
-
-// fillSmallestGaps returns the smallest superset of set with at most rangeCount ranges.
-func fillSmallestGaps(set roundset.Set, rangeCount int) roundset.Set {
-	if len(set) <= rangeCount {
-		return set
-	}
-	gaps := roundset.New(set[0].First, set.GetHighest()).Subtract(set)
-	slices.SortStableFunc(gaps, func(a, b roundset.Range) int { return cmp.Compare(a.Count(), b.Count()) })
-	return set.Union(roundset.CollectRanges(gaps[:len(set)-rangeCount]))
+	return rounds.FillSmallestGaps(rangeCount).Union(keys.Subtract(rounds).FillSmallestGaps(rangeCount))
 }
 
 // encodeReportedRounds keeps a report within the size limit of every connected node of roster.

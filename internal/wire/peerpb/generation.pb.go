@@ -60,8 +60,10 @@ type GenerationRecord struct {
 	HasConsumers bool `protobuf:"varint,20,opt,name=has_consumers,json=hasConsumers,proto3" json:"has_consumers,omitempty"`
 	// The highest `closed_round` that the keypers have confirmed to any gateway.
 	KeyperClosedRound uint64 `protobuf:"varint,21,opt,name=keyper_closed_round,json=keyperClosedRound,proto3" json:"keyper_closed_round,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The first and last key of each range of bid sets that any generation may have discarded. Many ranges are combined.
+	DiscardedRounds []uint64 `protobuf:"varint,22,rep,packed,name=discarded_rounds,json=discardedRounds,proto3" json:"discarded_rounds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -225,6 +227,13 @@ func (x *GenerationRecord) GetKeyperClosedRound() uint64 {
 		return x.KeyperClosedRound
 	}
 	return 0
+}
+
+func (x *GenerationRecord) GetDiscardedRounds() []uint64 {
+	if x != nil {
+		return x.DiscardedRounds
+	}
+	return nil
 }
 
 // The first entry of a term that the generation with `number` and `group_id` has committed.
@@ -962,7 +971,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xe0\x06\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x8b\a\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -987,7 +996,8 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x11unwitnessed_round\x18\x12 \x01(\x04R\x10unwitnessedRound\x12-\n" +
 	"\x12membership_version\x18\x13 \x01(\x04R\x11membershipVersion\x12#\n" +
 	"\rhas_consumers\x18\x14 \x01(\bR\fhasConsumers\x12.\n" +
-	"\x13keyper_closed_round\x18\x15 \x01(\x04R\x11keyperClosedRound\x1aV\n" +
+	"\x13keyper_closed_round\x18\x15 \x01(\x04R\x11keyperClosedRound\x12)\n" +
+	"\x10discarded_rounds\x18\x16 \x03(\x04R\x0fdiscardedRounds\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"h\n" +
