@@ -178,6 +178,25 @@ test-race:
 test-recovery-scenario: build
 	bin/tuvalo-bench run scenarios/smoke-recovery.toml
 
+# Records real processes under load and random faults, and checks the record against the promises. Needs root. See docs/design/testing.md.
+KEYPERS ?= 7
+GATEWAYS ?= 5
+DURATION ?= 120
+FAULTS ?= all
+FAULT_CHECK := python3 -B internal/testing/faultcheck
+.PHONY: build-recorder fault-check test-fault-check
+build-recorder: build
+	go build -trimpath -o bin/ ./internal/testing/faultcheck/recorder
+
+fault-check: build-recorder
+	$(FAULT_CHECK)/run.py --keypers $(KEYPERS) --gateways $(GATEWAYS) --seconds $(DURATION) --seed $(or $(SEED),1) --faults '$(FAULTS)' $(FAULT_CHECK_FLAGS)
+
+# Shows that each rule of its checker can fail, and checks a short run in which only minorities are killed and paused.
+test-fault-check: build-recorder
+	$(FAULT_CHECK)/test_rules.py
+	$(FAULT_CHECK)/run.py --keypers 4 --gateways 3 --seconds 30 --epoch-seconds 10 --retention-rounds 12 --load 0.15 \
+		--faults kill,terminate,pause --max-fault-seconds 3 --ignore-deadlines
+
 # The pairing kernel uses an experimental package, whose API differs between Go releases.
 .PHONY: test-next-go
 test-next-go:
