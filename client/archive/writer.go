@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"filippo.io/age"
@@ -18,9 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // DefaultFileDuration is the default of WriterOptions.FileDuration.
@@ -35,9 +34,6 @@ const (
 	maxPendingBytes   = 128 << 20
 	// After maxStallDuration without a round, the unfinished file is stored. The gateways may have lost its bids.
 	maxStallDuration = 30 * time.Second
-	// anchorDecisionTimeout outlasts a restart of a registry node, and several retransmissions.
-	anchorDecisionTimeout = 15 * time.Second
-	anchorPollInterval    = time.Second
 )
 
 // WriterOptions configure a Writer. GetCredential and GetChain are required.
@@ -215,7 +211,11 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 		roundEntries
 		byteCount int64
 	}
-	return pipeline.Run(ctx, pendingRoundCount, func(ctx context.Context, submit pipeline.SubmitFunc[pendingRound]) error {
+	// The rounds that wait for an anchor must not delay the opening of later ones, which the gateways could lose meanwhile.
+	// So they do not count to pendingRoundCount, and their wait ends when the budget is exhausted.
+	exports, depth := semaphore.NewWeighted(pendingRoundCount), pendingRoundCount+int(anchorDecisionTimeout/w.archive.chain.Genesis.GetPeriod())
+	var isBudgetExhausted atomic.Bool
+	return pipeline.Run(ctx, depth, func(ctx context.Context, submit pipeline.SubmitFunc[pendingRound]) error {
 		for opened, err := range opener.OpenRounds(ctx, first) {
 			var ended []*client.Auction
 			if err == nil {
@@ -229,12 +229,20 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 			for _, next := range opened.Bids {
 				pending.byteCount = min(pending.byteCount+int64(len(next.Payload)+bid.MaxSealedSize-bid.MaxPayloadSize), maxPendingBytes)
 			}
-			if err := budget.Acquire(ctx, pending.byteCount); err != nil {
+			if !budget.TryAcquire(pending.byteCount) {
+				isBudgetExhausted.Store(true)
+				err = budget.Acquire(ctx, pending.byteCount)
+				isBudgetExhausted.Store(false)
+			}
+			if err := cmp.Or(err, exports.Acquire(ctx, 1)); err != nil {
 				return err
 			}
 			err = submit(func() (_ pendingRound, err error) {
 				if pending.round, err = exportRound(ctx, connection, opened); err == nil {
 					pending.auctions, err = exportAuctions(ctx, connection, opener, opened.Release.Round, ended)
+				}
+				if exports.Release(1); err == nil {
+					pending.round = waitForAnchorDecision(ctx, connection, *opened, pending.round, isBudgetExhausted.Load)
 				}
 				return pending, err
 			})
@@ -249,26 +257,6 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 	})
 }
 
-// waitForAnchorDecision gives late countersignatures the time to arrive, because a file never changes. It returns a copy of opened that has them.
-// It counts from the trigger time, so a writer is at most anchorDecisionTimeout behind, however many rounds stay undecided.
-func waitForAnchorDecision(ctx context.Context, connection *client.Client, opened client.OpenedRound) *client.OpenedRound {
-	deadline := connection.GetChain().Genesis.GetTriggerTime(opened.Release.Round).Add(anchorDecisionTimeout)
-	ctx, cancel := context.WithTimeout(ctx, min(time.Until(deadline), anchorDecisionTimeout))
-	defer cancel()
-	for opened.AnchorStatus == proof.Undecided && wakeup.Sleep(ctx, anchorPollInterval) {
-		if fetched, err := connection.GetProof(ctx, opened.Release.Round); err == nil {
-			opened.AnchorStatus, opened.Anchor, opened.Denials = fetched.Opening.AnchorStatus, fetched.Proof.Anchor, fetched.Proof.Denials
-		}
-	}
-	return &opened
-}
-
-func exportRound(ctx context.Context, connection *client.Client, opened *client.OpenedRound) (*entry, error) {
-	exported := &entry{Kind: kindRound, Round: opened.Release.Round}
-	opened = waitForAnchorDecision(ctx, connection, *opened)
-	return exported, exported.readOpenedSets(func(output io.Writer) error { return connection.ExportRound(ctx, output, opened) }, opened)
-}
-
 func (w *Writer) addRound(ctx context.Context, added roundEntries) error {
 	if w.encoded != nil {
 		if err := w.Flush(ctx); err != nil {
@@ -280,6 +268,9 @@ func (w *Writer) addRound(ctx context.Context, added roundEntries) error {
 	}
 	if err := w.builder.addRound(added); err != nil {
 		return err
+	}
+	if ctx.Err() != nil {
+		return nil // A failed write would drop the exported rounds that follow. The caller's Flush stores them all.
 	}
 	// Counting rounds, not the time of writing, gives a writer that catches up the same files as one that follows the network.
 	roundCount := added.round.Round + 1 - w.builder.manifest.FirstRound
