@@ -30,6 +30,9 @@ var ErrNoHead = errors.New(headName + " is missing, so a removal of the last fil
 // ErrTruncated means that a store lacks the last file that its head counts.
 var ErrTruncated = errors.New("the archive was truncated")
 
+// ErrDamaged means that a file has an altered manifest, or another size than that states.
+var ErrDamaged = errors.New("it is damaged")
+
 var errMissingEntry = errors.New("it lacks the entry that its manifest or index states")
 
 // Options are those of a reader.

@@ -100,8 +100,13 @@ func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, options Writer
 	// The buffer starts with room for the manifest, which is known last, so that the content is not copied again.
 	buffer := bytes.NewBuffer(make([]byte, maxManifestSize, 2*maxManifestSize+b.getSize()+b.getSize()/64))
 	summaryWriter := &blockWriter{output: buffer}
-	for _, level := range summaries {
-		stated.Summaries = append(stated.Summaries, writeTable(summaryWriter, level))
+	stated.PartialSummaries = map[int]blockRef{}
+	for level, table := range summaries {
+		ref := writeTable(summaryWriter, table)
+		if table[unknownTag] != 0 {
+			stated.PartialSummaries[level], ref = ref, invalidRef
+		}
+		stated.Summaries = append(stated.Summaries, ref)
 	}
 	stated.AuctionCursor = summaryWriter.writeJSON(b.cursor)
 	if err := b.writeBody(buffer, options.Recipients); err != nil {

@@ -78,13 +78,13 @@ func (a *Archive) openFileSignedBy(ctx context.Context, sequence uint64, checkSi
 	line, err := parseLine(manifestDomain, data, &file.manifest)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	case a.origin != origin{} && file.origin != a.origin:
 		return nil, errors.New("it belongs to another archive")
 	case file.Sequence != sequence:
 		return nil, fmt.Errorf("it has the contents of file %d", file.Sequence)
 	case file.ContentSize != file.content.Size():
-		return nil, fmt.Errorf("it was truncated or extended: %d bytes follow its manifest, expected %d", file.content.Size(), file.ContentSize)
+		return nil, fmt.Errorf("%w: it was truncated or extended: %d bytes follow its manifest, expected %d", ErrDamaged, file.content.Size(), file.ContentSize)
 	case file.SummariesSize < 0 || file.SummariesSize > file.ContentSize || len(file.Summaries) != countSummaryLevels(sequence, file.FanOut):
 		return nil, errors.New("its manifest does not describe its summaries")
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// A file counts as stored only once the store has returned both it and the file before it. Neither a status nor the writer's
-// memory shows that: a proxy can acknowledge a write, and a volume can be unmounted or replaced by an older copy.
+// A file counts as stored only once the store has returned it, and the file before it or a head that counts that one.
+// Neither a status nor the writer's memory shows that: a proxy can acknowledge a write, and a volume can be unmounted or replaced by an older copy.
 
 // ErrSetBack means that the store no longer has the last file that a Writer has stored. Open the archive again, with
 // Options.IgnoresHead, and its writer archives the missing rounds again.
@@ -141,6 +141,13 @@ func (w *Writer) checkLastFile(ctx context.Context) error {
 		return nil
 	case fileErr == nil || errors.Is(fileErr, fs.ErrNotExist):
 		return fmt.Errorf("%w: it no longer has the file %s that was stored", ErrSetBack, a.last.GetName())
+	case stated.FileCount >= a.fileCount && ctx.Err() == nil:
+		// The file was read back once, and the head shows that the store was not set back. The next file needs only its hash.
+		if w.reportedFileCount != a.fileCount && w.options.OnUnreadable != nil {
+			w.options.OnUnreadable(fileErr)
+		}
+		w.reportedFileCount = a.fileCount
+		return nil
 	}
 	return fileErr
 }

@@ -91,6 +91,8 @@ type manifest struct {
 	ContentHash   network.Hash `json:"content_hash"`
 	// Summaries is indexed by level.
 	Summaries []blockRef `json:"summaries"`
+	// PartialSummaries has, by level, those with unknownTag. Summaries then has invalidRef, because earlier versions would skip the unknown parts.
+	PartialSummaries map[int]blockRef `json:"partial_summaries,omitempty"`
 	// AuctionCursor is among the summaries, and the others are in the body.
 	AuctionCursor blockRef `json:"auction_cursor"`
 	Index         blockRef `json:"index"`

@@ -18,6 +18,13 @@ type summary = map[traderTag]uint64
 // unknownTag has the bits of the parts whose summaries the writer could not read. They may have any trader.
 var unknownTag traderTag
 
+// invalidRef fails readBlock in every version.
+var invalidRef = blockRef{Offset: -1}
+
+func (m *manifest) getSummaryRef(level int) blockRef {
+	return cmp.Or(m.PartialSummaries[level], m.Summaries[level])
+}
+
 // readConcurrency hides the round trips to a bucket.
 const readConcurrency = 32
 
@@ -46,7 +53,7 @@ func computeSummaries[T any](ctx context.Context, a *Archive, sequence uint64, t
 			reads.Go(func() error {
 				file, err := a.openFile(ctx, sequence-(fanOut-1-position)*span)
 				if err == nil {
-					children[position], err = readTable[uint64](file.getSummaries(), file.Summaries[level-1])
+					children[position], err = readTable[uint64](file.getSummaries(), file.getSummaryRef(level-1))
 					annotateError(&err, file.Sequence)
 				}
 				if err != nil && onUnreadable != nil && ctx.Err() == nil {
@@ -115,8 +122,8 @@ func (s fileSearch) visitBranch(ctx context.Context, level int, start, span uint
 	if err != nil {
 		return err
 	}
-	children, err := findValue[uint64](file.getSummaries(), file.Summaries[level], s.tag)
-	unknown, unknownErr := findValue[uint64](file.getSummaries(), file.Summaries[level], unknownTag)
+	children, err := findValue[uint64](file.getSummaries(), file.getSummaryRef(level), s.tag)
+	unknown, unknownErr := findValue[uint64](file.getSummaries(), file.getSummaryRef(level), unknownTag)
 	children, err = children|unknown, cmp.Or(err, unknownErr)
 	annotateError(&err, file.Sequence)
 	for span /= s.origin.FanOut; children != 0 && err == nil; children &= children - 1 {

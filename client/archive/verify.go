@@ -214,7 +214,7 @@ func (a *Archive) checkSummaries(ctx context.Context, file *storedFile, index ma
 	expected, err := computeSummaries(ctx, a, file.Sequence, index, nil)
 	for level := 0; level < len(expected) && err == nil; level++ {
 		var stored summary
-		if stored, err = readTable[uint64](file.getSummaries(), file.Summaries[level]); err == nil && !matchSummaries(stored, expected[level]) {
+		if stored, err = readTable[uint64](file.getSummaries(), file.getSummaryRef(level)); err == nil && !matchSummaries(stored, expected[level]) {
 			err = fmt.Errorf("its summary of level %d does not list the traders that have bids", level)
 		}
 	}

@@ -46,7 +46,7 @@ type WriterOptions struct {
 	Recipients []age.Recipient
 	// FileDuration is the longest time of rounds in one file.
 	FileDuration time.Duration
-	// OnStored is called once a file is durable, and was read back together with the one before it.
+	// OnStored is called once a file is durable, and was read back from a store that was not set back.
 	// OnRetry is called, maybe concurrently, when the store has failed.
 	OnStored func(File)
 	OnRetry  func(error)
@@ -66,6 +66,8 @@ type Writer struct {
 	// headVersion is the latest roster version in the stored head.
 	headVersion uint64
 	missing     []MissingFiles
+	// reportedFileCount is the file count at which the last file was reported as unreadable.
+	reportedFileCount uint64
 	// At most one of these is set. An encoded file stays until it is stored, so that a retry sends the same bytes.
 	builder *fileBuilder
 	encoded *encodedFile

@@ -161,3 +161,45 @@ func TestWriterContinuesPastAnUnreadableFileAndQueriesStillVisitIt(t *testing.T)
 	require.Len(t, requireValue(f.queryStore(f.store, 0, Range{})), 1)
 	require.EqualValues(t, 16, requireValue(f.verifyStore(f.store, VerifyOptions{})).FileCount)
 }
+
+func TestPartialSummaryIsUnreadableForEarlierVersions(t *testing.T) {
+	f := newFixture(t, false)
+	f.options.FileDuration = time.Nanosecond
+	writer := requireValue(Create(t.Context(), f.store, startRound, f.options))
+	for index, next := range f.listEntries(8) {
+		if index == 3 {
+			delete(f.store.objects, formatFileName(1))
+		}
+		require.NoError(t, writer.addRound(t.Context(), roundEntries{round: next}))
+	}
+	opened := requireValue(f.openArchive(f.store))
+	for sequence, partialLevel := range map[uint64]int{3: 2, 7: 3} {
+		file := requireValue(opened.openFile(t.Context(), sequence))
+		for level, ref := range file.Summaries {
+			// This is the lookup of those versions, which ignore unknownTag.
+			_, err := findValue[uint64](file.getSummaries(), ref, computeTag(file.ArchiveID, network.Identity{}))
+			require.Equal(t, level == partialLevel, err != nil, "level %d of file %d: %v", level, sequence, err)
+		}
+	}
+}
+
+func TestWriterContinuesPastADamagedLastFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, warningCount := newFixture(t, false), 0
+		f.options.FileDuration, f.options.fanOut, f.options.OnUnreadable = time.Nanosecond, 4, func(error) { warningCount++ }
+		entries, name := f.listEntries(2), formatFileName(0)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		writer := requireValue(Create(ctx, f.store, startRound, f.options))
+		require.NoError(t, writer.addRound(ctx, roundEntries{round: entries[0]}))
+		original := slices.Clone(f.store.objects[name])
+		f.store.objects[name][60] ^= 1
+		_, damageErr := f.openArchive(f.store)
+		require.NoError(t, writer.addRound(ctx, roundEntries{round: entries[1]}))
+		require.Equal(t, 1, warningCount)
+		require.ErrorIs(t, damageErr, ErrDamaged)
+		requireValue(requireValue(f.openArchive(f.store)).NewWriter(ctx, f.options))
+		f.store.objects[name] = original
+		require.EqualValues(t, 6, requireValue(f.verifyStore(f.store, VerifyOptions{})).BidCount)
+	})
+}

@@ -43,6 +43,8 @@ func (f *storeFlags) openArchive(ctx context.Context, store archive.Store, chain
 		err = fmt.Errorf(`%w; if the root key was replaced, give --rosters, or start "archive run", which adds the rosters to the head`, err)
 	} else if errors.Is(err, archive.ErrNoHead) || errors.Is(err, archive.ErrTruncated) {
 		err = fmt.Errorf("%w; restore it, or give --ignore-head", err)
+	} else if errors.Is(err, archive.ErrDamaged) {
+		err = fmt.Errorf(`%w; restore it, or move it out of the store and give --ignore-head, with which "archive run" archives its rounds again`, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.location, err)

@@ -110,7 +110,7 @@ func (r *archiveRun) run() error {
 	warnings := rate.Sometimes{Interval: outageNoteInterval}
 	r.options.OnRetry = func(err error) { warnings.Do(func() { printNote(r.command, "warning: retrying the store: %v", err) }) }
 	r.options.OnUnreadable = func(err error) {
-		printNote(r.command, "warning: %v; restore it, because every query of its rounds fails until then", err)
+		printNote(r.command, "warning: %v; if that persists, restore the file, because every query of its rounds fails until then", err)
 	}
 	r.options.GetCredential, r.options.GetChain = service.getCredential, r.client.GetChain
 	start, err := r.registerConsumer(service)

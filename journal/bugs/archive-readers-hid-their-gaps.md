@@ -36,4 +36,4 @@ Cost: reading an archive that has ended needs `--to` or `--through`. A query rea
 
 Tests, which failed before: `archive.TestEveryReaderReportsTheMarkedRoundsOfItsRange`, `archive.TestEveryReaderReportsARangeOutsideTheArchive`, `archive.TestReaderReportsAnArchiveThatIsBehindItsClock`,
 `archive.TestAuctionsCountToTheirOpeningRoundAndShowTheirMarks`, `archive.TestVerifyCountsUndecidedRoundsSeparately` and `archive.TestVerifyFindsAnAuctionThatLeavesTheCursorUnarchived`, which also has the expected failure.
-The wait for a decision was checked only with the tester's script, which delays two registry nodes' packets.
+`archive.TestWaitForALateAnchorAlwaysReturnsAnExport` covers the wait for a decision.

@@ -22,12 +22,12 @@ The first version still left a gap if the store was replaced between the check a
 but then the last file's hash would no longer cover all files, and a regulator relies on that. Instead the archiver names such a gap when it starts, and holds its rounds until the operator restores the files or has all later ones written again.
 
 A missing or damaged file also stopped the archiver for good at the next 64th, whose summary needs it. The summary now marks that part as unknown, and every query visits it.
-Readers of earlier versions skip such a part. `archive.TestWriterContinuesPastAnUnreadableFileAndQueriesStillVisitIt` failed before.
+Readers of earlier versions refuse such a summary. `archive.TestWriterContinuesPastAnUnreadableFileAndQueriesStillVisitIt` failed before.
 
 Behind a proxy, a chunked response read as an altered file, and a 404 for a backend that was down read as a missing head. The body is now read to its end, and the head counts as missing only after a listing.
 `archive.TestBucketStoreBehindAProxy` and `archive.TestHeadIsMissingOnlyIfTheStoreDeniesItAfterAListing` failed before.
 
-Cost: four reads of 32 KiB for each file. A last file that cannot be read back stops the archiver until it can.
+Cost: four reads of 32 KiB for each file.
 
 Tests, which failed before: `archive.TestWriterStoresNoFileBehindAGap`, `archive.TestWriterRepeatsAWriteThatTheStoreHasOnlyAcknowledged`, `archive.TestDirectoryStoreCreatesItsRootOnlyForANewArchive`,
 `cli.TestArchiverWaitsForAnUnmountedStoreAndRefillsOneThatWasSetBack`, `cli.TestArchiverKeepsTheRoundsOfAMissingFileUntilTheyAreArchivedAgain` and `cli.TestUnfinishedArchiveFileIsStored`.
