@@ -97,7 +97,9 @@ func (l *Log) planInsertion(
 	// With a threshold of 0 an insertion stays at its index, whichever kinds of attestation it has.
 	appendedHeader := append([]byte{batchInsertionFlag}, make([]byte, insertionHeaderSize-1)...)
 	restored := computeProofs(len(records), insertion)
-	isVerified = !slices.ContainsFunc(gapIndexes, func(index int) bool { return !bytes.Equal(computeProofs(index, slices.Concat(appendedHeader, logged)), restored) })
+	isVerified = !slices.ContainsFunc(gapIndexes, func(index int) bool {
+		return !bytes.Equal(computeProofs(index, slices.Concat(appendedHeader, logged)), restored)
+	})
 	return append(statekv.AppendUint64([]byte{commandInsertAttestations}, round), insertion...), isVerified, nil
 }
 
