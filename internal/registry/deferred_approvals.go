@@ -76,6 +76,38 @@ func (s *server) deferApproval(ctx context.Context, current, next *network.Roste
 	return s.waitReadIndex(ctx)
 }
 
+// copyAddressProposal makes a pending change of addresses survive a restore of the registry, if the keypers or the default market's gateways answer.
+func (s *server) copyAddressProposal(ctx context.Context, current *network.Roster, proposal *schedule.Proposal) {
+	if s.tryConfirmation(ctx, proposal) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, addressCopyTimeout)
+	defer cancel()
+	gateways := convert.Map(current.Gateways, func(member network.Member) network.Identity { return member.Identity })
+	for result := range transport.CallAll(ctx, gateways, s.follower.NewCopyCall(&peerpb.ScheduleHead{RosterVersion: current.Version}, proposal)) {
+		if result.Err != nil {
+			s.runtime.Log.Debug("copy a proposal to a gateway", "roster", proposal.Hash, "error", result.Err)
+		}
+	}
+}
+
+// tryConfirmation reports whether the approvals of a pending change of addresses are confirmed within addressCopyTimeout.
+func (s *server) tryConfirmation(ctx context.Context, proposal *schedule.Proposal) bool {
+	ctx, cancel := context.WithTimeout(ctx, addressCopyTimeout)
+	defer cancel()
+	return s.confirmer.checkMinimum() == nil && s.confirmer.confirmProposal(ctx, proposal) == nil
+}
+
+// confirmAddressProposals gives returning keypers the approvals that were acknowledged without them. It calls no peer for a confirmed one.
+func (s *server) confirmAddressProposals(ctx context.Context) {
+	current := readState(s.machine, (*schedule.State).GetChain).GetLatestRoster()
+	for _, proposal := range readState(s.machine, (*schedule.State).ListProposals) {
+		if schedule.ChangesOnlyAddresses(current, &proposal.Change.Roster) && !s.tryConfirmation(ctx, proposal) {
+			return
+		}
+	}
+}
+
 func (s *server) copyDeferredProposal(ctx context.Context, current *network.Roster, proposal *schedule.Proposal) (cause error) {
 	nodes := convert.Map(current.Registries, func(member network.Member) network.Identity { return member.Identity })
 	holderCount := 0

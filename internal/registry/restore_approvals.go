@@ -129,6 +129,9 @@ func (s *server) checkRestored(ctx context.Context) error {
 func (s *server) runProposalHandover(ctx context.Context) error {
 	var copiedTo *network.Roster
 	for copiedAt := time.Now(); wakeup.Sleep(ctx, idleInterval); {
+		if s.group.IsLeader() {
+			s.confirmAddressProposals(ctx)
+		}
 		committee := s.follower.GetNewestCommittee()
 		isDue := copiedTo == nil || copiedTo.Version != committee.Version || time.Since(copiedAt) > proposalRefillInterval
 		if !isDue || !s.group.IsLeader() || !s.keypers.AreUpgraded() {

@@ -26,7 +26,7 @@ import (
 // maxMemberCount is checked before a roster from an anonymous caller is copied and hashed.
 const maxMemberCount = network.MaxKeypers + network.MaxRegistries + network.MaxGateways + network.MaxMarketGateways
 
-// addressCopyTimeout lets reachable keypers store an approval of a pending change of addresses, which succeeds without them.
+// addressCopyTimeout lets reachable keypers or gateways store an approval of a pending change of addresses, which succeeds without them.
 const addressCopyTimeout = 500 * time.Millisecond
 
 // convertError gives every error that is not a refusal a retryable code.
@@ -171,21 +171,17 @@ func (s *server) confirmApproval(ctx context.Context, chain *network.Chain, prop
 	if err != nil {
 		return err
 	}
-	confirm, timeout, isOptional := s.confirmer.waitForRoster, proposeTimeout, false
+	confirm := s.confirmer.waitForRoster
 	if previous.Version == chain.GetLatestRoster().Version {
-		confirm, isOptional = s.confirmer.confirmProposal, schedule.ChangesOnlyAddresses(previous, &proposal.Change.Roster)
+		if schedule.ChangesOnlyAddresses(previous, &proposal.Change.Roster) {
+			s.copyAddressProposal(ctx, previous, proposal)
+			return nil
+		}
+		confirm = s.confirmer.confirmProposal
 	}
-	if isOptional && s.confirmer.checkMinimum() != nil {
-		return nil
-	} else if isOptional {
-		timeout = addressCopyTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
-	if err := confirm(ctx, proposal); err != nil && !isOptional {
-		return err
-	}
-	return nil
+	return confirm(ctx, proposal)
 }
 
 // waitForFormerRootKey returns once no gateway accepts the root key that the committed roster version replaces, if any.

@@ -179,7 +179,14 @@ func (f *Follower) fetchUntilCurrent(ctx context.Context, peer network.Identity)
 		if claimed := update.GetHead(); claimed.GetRosterVersion() > head.GetRosterVersion() || claimed.GetEntryCount() > head.GetEntryCount() {
 			return nil, errors.Join(errors.New("the peer has not supplied its newest roster or entry"), importErr)
 		}
-		if f.config.Role != network.RoleRegistry || slices.Contains(f.ListPeers(network.RoleGateway), peer) {
+		if f.config.Role != network.RoleRegistry {
+			return update, nil
+		}
+		if slices.Contains(f.ListPeers(network.RoleGateway), peer) {
+			// The default market's gateways may hold the only approvals of an address change. No confirmation depends on them.
+			if _, isMember := f.GetChain().GetLatestRoster().FindMember(network.RoleGateway, peer); isMember {
+				_ = f.proposals.fetchFrom(ctx, peer)
+			}
 			return update, nil
 		}
 		return update, f.proposals.fetchFrom(ctx, peer)
