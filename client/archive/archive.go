@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"filippo.io/age"
@@ -226,22 +226,54 @@ func (a *Archive) GetRounds() (first, next network.Round) {
 
 // findFiles returns the files from first to before end, which hold all archived rounds of rounds.
 func (a *Archive) findFiles(ctx context.Context, rounds Range) (first, end uint64, err error) {
-	findFirstFile := func(isReached func(File) bool) uint64 {
-		return uint64(sort.Search(int(a.fileCount), func(sequence int) bool {
-			var file *storedFile
-			if err == nil {
-				file, err = a.openFile(ctx, uint64(sequence))
-			}
-			return err != nil || isReached(file.File)
-		}))
+	start, next := a.GetRounds()
+	if first, end = 0, a.fileCount; rounds.First >= next {
+		first = end
+	} else if rounds.First > start {
+		first, err = a.findFileOfRound(ctx, rounds.First)
 	}
-	if end = a.fileCount; rounds.First > a.origin.StartRound {
-		first = findFirstFile(func(file File) bool { return file.LastRound >= rounds.First })
+	switch {
+	case err != nil || rounds.End == 0 || rounds.End >= next:
+		return first, end, err
+	case rounds.End <= start:
+		return first, 0, nil
 	}
-	if !rounds.contains(a.last.LastRound) {
-		end = findFirstFile(func(file File) bool { return rounds.End != 0 && file.FirstRound >= rounds.End })
+	last, err := a.findFileOfRound(ctx, rounds.End-1)
+	return first, last + 1, err
+}
+
+// maxFailedProbeCount ends a search in a store that is down.
+const maxFailedProbeCount = 128
+
+// findFileOfRound bisects the files. It searches on both sides of one that it cannot read, the later side first.
+func (a *Archive) findFileOfRound(ctx context.Context, round network.Round) (uint64, error) {
+	type interval struct{ first, end uint64 }
+	// Only the files from first to before end can still have round.
+	first, end, failures := uint64(0), a.fileCount, map[uint64]error{}
+	for pending := []interval{{first, end}}; len(pending) > 0 && len(failures) < maxFailedProbeCount && ctx.Err() == nil; {
+		next := pending[len(pending)-1]
+		if pending, next = pending[:len(pending)-1], (interval{max(next.first, first), min(next.end, end)}); next.first >= next.end {
+			continue
+		}
+		middle := (next.first + next.end) / 2
+		switch file, err := a.openFile(ctx, middle); {
+		case err != nil:
+			failures[middle] = err
+		case round < file.FirstRound:
+			end = middle
+		case round > file.LastRound:
+			first = middle + 1
+		default:
+			return middle, nil
+		}
+		pending = append(pending, interval{next.first, middle}, interval{middle + 1, next.end})
 	}
-	return first, end, err
+	for _, sequence := range slices.Sorted(maps.Keys(failures)) {
+		if sequence >= first && sequence < end {
+			return 0, fmt.Errorf("find round %d: %w", round, failures[sequence])
+		}
+	}
+	return 0, cmp.Or(context.Cause(ctx), fmt.Errorf("found no readable file with round %d", round))
 }
 
 // Range is the rounds from First to before End. A First of 0 is the archive's first round, and for an End of 0 see Options.Through.

@@ -83,17 +83,16 @@ func newAuctionTracker(ctx context.Context, a *Archive, connection *client.Clien
 	if a.fileCount == 0 {
 		return t, nil
 	}
-	file, err := a.openFile(ctx, a.fileCount-1)
+	file, err := a.openFileWithCursor(ctx, a.fileCount-1)
 	if err != nil {
 		return nil, err
 	}
-	t.resumed, err = readJSON[auctionCursor](file.getSummaries(), file.AuctionCursor)
+	t.resumed = file.cursor
 	// The first list supplies the names of the pending auctions.
 	if t.lastNumber = t.resumed.LastNumber; len(t.resumed.Pending) > 0 {
 		t.lastNumber = t.resumed.Pending[0] - 1
 	}
-	annotateError(&err, file.Sequence)
-	return t, err
+	return t, nil
 }
 
 func (t *auctionTracker) refreshList(ctx context.Context) error {
@@ -246,8 +245,9 @@ func (f *storedFile) checkAuctions(body *io.SectionReader, entries []*entry, ind
 
 // auctionLock identifies an audited auction that has opened.
 type auctionLock struct {
-	number uint64
-	name   string
+	number       uint64
+	name         string
+	openingRound network.Round
 }
 
 func hasNamedMarket(chain *network.Chain) bool {
@@ -278,14 +278,15 @@ func (f *storedFile) checkCursor(chain *network.Chain, previous auctionCursor) e
 }
 
 // checkLocks uses that the network numbers its locks in the order of their opening rounds. All markets share those numbers,
-// so a gap shows nothing if there has been a second market.
-func checkLocks(chain *network.Chain, locks []auctionLock) error {
+// so a gap shows nothing if there has been a second market. Nor does one that follows only late auctions from before firstRound.
+func checkLocks(chain *network.Chain, locks []auctionLock, firstRound network.Round) error {
 	slices.SortFunc(locks, func(a, b auctionLock) int { return cmp.Compare(a.number, b.number) })
+	firstIndex := slices.IndexFunc(locks, func(lock auctionLock) bool { return lock.openingRound >= firstRound })
 	for index := 1; index < len(locks); index++ {
 		switch previous, next := locks[index-1], locks[index]; {
 		case next.number == previous.number:
 			return fmt.Errorf("the archive has auction %q twice", next.name)
-		case next.number > previous.number+1 && !hasNamedMarket(chain):
+		case next.number > previous.number+1 && firstIndex >= 0 && index > firstIndex && !hasNamedMarket(chain):
 			return fmt.Errorf("the archive lacks %d auctions that opened between %q and %q", next.number-previous.number-1, previous.name, next.name)
 		}
 	}

@@ -109,3 +109,20 @@ func TestVerifyFindsAnAuctionThatLeavesTheCursorUnarchived(t *testing.T) {
 	err := verifyCursors(false, auctionCursor{}, auctionCursor{2, []uint64{2}})
 	knownbug.ExpectFailure(t, "an auction that has opened is listed as pending", func(t require.TestingT) { require.Error(t, err) })
 }
+
+func TestVerifyOfARangeAcceptsALateAuctionAcrossItsBounds(t *testing.T) {
+	const openingRound = 20
+	f := newFixture(t, false)
+	log := auctiontest.New(t, f.Network)
+	log.CommitCommands(2, log.NewCreate("first", 7, openingRound), log.NewCreate("late", 7, openingRound),
+		log.NewCreate("third", 7, openingRound), log.NewCreate("last", 7, openingRound+1))
+	log.CommitLocks(openingRound)
+	late := f.exportAuctionEntry(log, "late")
+	late.Round++
+	f.writeFiles(0,
+		roundEntries{round: f.exportEntry(openingRound), auctions: []*entry{f.exportAuctionEntry(log, "first"), f.exportAuctionEntry(log, "third")}},
+		roundEntries{round: f.exportEntry(openingRound + 1), auctions: []*entry{late, f.exportAuctionEntry(log, "last")}})
+	f.requireGaps(t, Range{0, openingRound + 2})
+	f.requireGaps(t, Range{0, openingRound + 1})
+	f.requireGaps(t, Range{openingRound + 1, openingRound + 2})
+}

@@ -22,6 +22,8 @@ const (
 	GapLostAuction GapReason = "lost_auction"
 	// GapNotArchived means that rounds are before the archive's first or after its last.
 	GapNotArchived GapReason = "not_archived"
+	// GapUnreadableFile means that a file after the range cannot be read, and may have an auction that has opened in the range.
+	GapUnreadableFile GapReason = "unreadable_file"
 )
 
 // Gap is a part of a requested range of which the archive may lack acknowledged bids.
@@ -31,6 +33,8 @@ type Gap struct {
 	FirstRound network.Round `json:"first_round"`
 	LastRound  network.Round `json:"last_round"`
 	Auction    string        `json:"auction,omitzero"`
+	// Cause is the error of a GapUnreadableFile.
+	Cause string `json:"cause,omitzero"`
 }
 
 func (g Gap) String() string {
@@ -43,6 +47,8 @@ func (g Gap) String() string {
 	switch g.Reason {
 	case GapNotArchived:
 		return "the archive lacks " + subject
+	case GapUnreadableFile:
+		return "an auction of " + subject + " may be in a later file, which needs to be restored or its identity: " + g.Cause
 	case GapLostAuction:
 		return "the bids of " + subject + " had expired before they were archived"
 	}
@@ -79,6 +85,8 @@ type selection struct {
 	// openingRounds has, by name, at least the auctions that are archived with a later round.
 	openingRounds map[string]network.Round
 	gaps          []Gap
+	// unreadableFiles follow the range.
+	unreadableFiles []irregularFile
 }
 
 // selectRange needs an identity for the auctions of encrypted files, unless isIdentityOptional.
@@ -88,13 +96,19 @@ func (a *Archive) selectRange(ctx context.Context, rounds Range, isIdentityOptio
 	if selected.first, selected.end, err = a.findFiles(ctx, rounds); err != nil {
 		return nil, err
 	}
-	err = a.visitIrregularFiles(ctx, selected.first, isIdentityOptional, selected.addFile)
+	if err = a.visitIrregularFiles(ctx, selected.first, selected.end, isIdentityOptional, selected.addFile); err != nil {
+		return nil, err
+	}
+	unreadableGaps, err := a.listUnreadableGaps(ctx, selected)
 	slices.Sort(selected.lateFiles)
-	selected.lateFiles, selected.gaps = slices.Compact(selected.lateFiles), mergeGaps(selected.gaps)
+	selected.lateFiles, selected.gaps = slices.Compact(selected.lateFiles), mergeGaps(append(selected.gaps, unreadableGaps...))
 	return selected, err
 }
 
 func (s *selection) addFile(file irregularFile) {
+	if file.err != nil {
+		s.unreadableFiles = append(s.unreadableFiles, file)
+	}
 	for _, round := range file.IncompleteRounds {
 		if s.rounds.contains(round) {
 			s.gaps = append(s.gaps, Gap{Reason: GapIncompleteRounds, FirstRound: round, LastRound: round})
@@ -119,9 +133,9 @@ func (s *selection) addFile(file irregularFile) {
 func (a indexedAuction) listGaps() []Gap {
 	switch {
 	case a.IsLost:
-		return []Gap{{GapLostAuction, a.Round, a.Round, a.Name}}
+		return []Gap{{Reason: GapLostAuction, FirstRound: a.Round, LastRound: a.Round, Auction: a.Name}}
 	case a.MayBeIncomplete:
-		return []Gap{{GapIncompleteAuction, a.Round, a.Round, a.Name}}
+		return []Gap{{Reason: GapIncompleteAuction, FirstRound: a.Round, LastRound: a.Round, Auction: a.Name}}
 	}
 	return nil
 }

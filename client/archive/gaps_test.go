@@ -116,7 +116,7 @@ func TestAuctionsCountToTheirOpeningRoundAndShowTheirMarks(t *testing.T) {
 		rounds[1].auctions, rounds[3].auctions = []*entry{f.exportAuctionEntry(log, "marked")}, []*entry{late}
 		f.writeFiles(earlierCount, rounds...)
 
-		mark := Gap{GapIncompleteAuction, openingRound, openingRound, "marked"}
+		mark := Gap{Reason: GapIncompleteAuction, FirstRound: openingRound, LastRound: openingRound, Auction: "marked"}
 		f.requireGaps(t, Range{0, openingRound + 4}, mark)
 		f.requireGaps(t, Range{0, openingRound})
 		for selected, expectedCount := range map[Range]int{{0, openingRound + 1}: 1, {0, openingRound + 4}: 1, {0, openingRound}: 0, {openingRound + 1, openingRound + 4}: 0} {

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/bits"
 
 	"golang.org/x/sync/errgroup"
@@ -118,16 +119,25 @@ func (s fileSearch) visitBranch(ctx context.Context, level int, start, span uint
 	} else if level == 0 {
 		return s.visit(start)
 	}
-	file, err := s.openFile(ctx, start+span-1)
-	if err != nil {
-		return err
+	children, err := s.readChildren(ctx, level, start+span-1)
+	if err != nil && ctx.Err() == nil {
+		// The summary only saves reads, and its file may be outside the range.
+		children, err = math.MaxUint64>>(maxFanOut-s.origin.FanOut), nil
 	}
-	children, err := findValue[uint64](file.getSummaries(), file.getSummaryRef(level), s.tag)
-	unknown, unknownErr := findValue[uint64](file.getSummaries(), file.getSummaryRef(level), unknownTag)
-	children, err = children|unknown, cmp.Or(err, unknownErr)
-	annotateError(&err, file.Sequence)
 	for span /= s.origin.FanOut; children != 0 && err == nil; children &= children - 1 {
 		err = s.visitBranch(ctx, level-1, start+uint64(bits.TrailingZeros64(children))*span, span)
 	}
 	return err
+}
+
+// readChildren returns the bits of the parts of a summary that may have s.tag.
+func (s fileSearch) readChildren(ctx context.Context, level int, sequence uint64) (_ uint64, err error) {
+	file, err := s.openFile(ctx, sequence)
+	if err != nil {
+		return 0, err
+	}
+	defer annotateError(&err, sequence)
+	children, err := findValue[uint64](file.getSummaries(), file.getSummaryRef(level), s.tag)
+	unknown, unknownErr := findValue[uint64](file.getSummaries(), file.getSummaryRef(level), unknownTag)
+	return children | unknown, cmp.Or(err, unknownErr)
 }

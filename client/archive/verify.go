@@ -65,10 +65,7 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 	}
 	var previous *storedFile
 	if err == nil && first > 0 {
-		if previous, err = a.openFile(ctx, first-1); err == nil {
-			previous.cursor, err = readJSON[auctionCursor](previous.getSummaries(), previous.AuctionCursor)
-			annotateError(&err, first-1)
-		}
+		previous, err = a.openFileWithCursor(ctx, first-1)
 	}
 	if err != nil {
 		return report, err
@@ -95,7 +92,7 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 		return nil
 	})
 	if err == nil {
-		err = checkLocks(a.chain, locks)
+		err = a.checkLocksOfRange(ctx, locks, report, end)
 	}
 	if !options.SkipsBids {
 		report.UnanchoredRoundCount, report.UndecidedRoundCount = new(counts.unanchored.Load()), new(counts.undecided.Load())
@@ -115,6 +112,31 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 	report.Gaps = selected.gaps
 	report.Signers = slices.Compact(convert.Map(a.ListSigners(), func(signer client.Grant) string { return signer.Name }))
 	return report, newGapError(report.Gaps)
+}
+
+// checkLocksOfRange takes the locks of the files before end that report describes. A late auction of their rounds can be in a later file.
+func (a *Archive) checkLocksOfRange(ctx context.Context, locks []auctionLock, report Report, end uint64) error {
+	if checkLocks(a.chain, locks, report.FirstRound) == nil {
+		return nil
+	}
+	var lateFiles []uint64
+	err := a.visitIrregularFiles(ctx, end, end, false, func(file irregularFile) {
+		if slices.ContainsFunc(file.auctions, func(auction indexedAuction) bool { return auction.Round <= report.LastRound }) {
+			lateFiles = append(lateFiles, file.Sequence)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	lastNumber := locks[len(locks)-1].number // checkLocks has sorted them.
+	for _, sequence := range lateFiles {
+		file, err := a.verifyFile(ctx, sequence, false, &anchorCounts{})
+		if err != nil {
+			return err
+		}
+		locks = append(locks, slices.DeleteFunc(file.locks, func(lock auctionLock) bool { return lock.number > lastNumber })...)
+	}
+	return checkLocks(a.chain, locks, report.FirstRound)
 }
 
 // checkSuccessor takes nil for the file before the first.
@@ -201,7 +223,7 @@ func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids boo
 			file.auctionNumbers = append(file.auctionNumbers, next.auction.Number)
 		}
 		if next.Kind == kindAuction || next.Kind == kindLoss {
-			file.locks = append(file.locks, auctionLock{next.auction.LockNumber, next.auction.Name})
+			file.locks = append(file.locks, auctionLock{next.auction.LockNumber, next.auction.Name, next.auction.OpeningRound})
 		}
 	}
 	if !slices.Equal(marked, file.IncompleteRounds) {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
@@ -201,5 +203,41 @@ func TestWriterContinuesPastADamagedLastFile(t *testing.T) {
 		requireValue(requireValue(f.openArchive(f.store)).NewWriter(ctx, f.options))
 		f.store.objects[name] = original
 		require.EqualValues(t, 6, requireValue(f.verifyStore(f.store, VerifyOptions{})).BidCount)
+	})
+}
+
+// pausingStore runs onPause before the write of a file.
+type pausingStore struct {
+	Store
+	onPause func()
+}
+
+func (s pausingStore) Create(ctx context.Context, name string, data []byte) error {
+	if name != headName {
+		s.onPause()
+	}
+	return s.Store.Create(ctx, name, data)
+}
+
+// A directory's lock is local to one mount. The test holds it throughout, so it cannot be what excludes the holder.
+func TestPausedHolderKeepsTheFileOfItsStandbyWithoutADirectoryLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, root := newFixture(t, false), t.TempDir()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		store, path := directoryStore(root), filepath.Join(root, formatFileName(0))
+		require.NoError(t, os.Mkdir(filepath.Dir(path), directoryPermissions))
+		lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
+		require.NoError(t, lock.Lock())
+		defer lock.Close()
+		writeFile := func(writer *Writer, traders ...int) error {
+			require.NoError(t, writer.addRound(ctx, roundEntries{round: f.exportEntry(startRound, traders...)}))
+			return writer.Flush(ctx)
+		}
+		holder := requireValue(Create(ctx, pausingStore{store, func() {
+			require.NoError(t, writeFile(requireValue(requireValue(f.openArchive(store)).NewWriter(ctx, f.options)), 0, 1))
+		}}, startRound, f.options))
+		require.ErrorIs(t, writeFile(holder, 0), errOtherWriter)
+		require.EqualValues(t, 2, requireValue(f.verifyStore(store, VerifyOptions{})).BidCount)
 	})
 }

@@ -31,4 +31,4 @@ Cost: four reads of 32 KiB for each file.
 
 Tests, which failed before: `archive.TestWriterStoresNoFileBehindAGap`, `archive.TestWriterRepeatsAWriteThatTheStoreHasOnlyAcknowledged`, `archive.TestDirectoryStoreCreatesItsRootOnlyForANewArchive`,
 `cli.TestArchiverWaitsForAnUnmountedStoreAndRefillsOneThatWasSetBack`, `cli.TestArchiverKeepsTheRoundsOfAMissingFileUntilTheyAreArchivedAgain` and `cli.TestUnfinishedArchiveFileIsStored`.
-`outputfile.TestCreateRefusesAnExistingFileWithoutTheLockOfItsDirectory` covers the new call.
+`outputfile.TestCreateRefusesAnExistingFileWithoutTheLockOfItsDirectory` covers the new call, and `archive.TestPausedHolderKeepsTheFileOfItsStandbyWithoutADirectoryLock` the takeover.

@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"io/fs"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestQueryOfRecentRoundsNeedsNoOldFile(t *testing.T) {
+	const roundCount = 40
+	f := newFixture(t, false)
+	f.writeArchive(f.store, f.listEntries(roundCount)...)
+	recent := Range{First: startRound + roundCount - 2, End: startRound + roundCount}
+	require.Len(t, requireValue(f.queryStore(f.store, 0, recent)), 2)
+	fileCount := requireValue(f.verifyStore(f.store, VerifyOptions{})).FileCount
+	for sequence := range fileCount * 6 / 10 {
+		require.NoError(t, f.store.removeObject(t.Context(), formatFileName(sequence)))
+	}
+	require.Len(t, requireValue(f.queryStore(f.store, 0, recent)), 2)
+}
+
+func TestQueryFailsExactlyIfAFileOfItsRangeIsMissing(t *testing.T) {
+	const fileCount = 9
+	f := newFixture(t, false)
+	var rounds []roundEntries
+	for _, next := range f.listEntries(fileCount) {
+		rounds = append(rounds, roundEntries{round: next})
+	}
+	f.writeFiles(fileCount, rounds...)
+	for missing := range network.Round(fileCount - 1) {
+		store := f.store.cloneStore()
+		delete(store.objects, formatFileName(uint64(missing)))
+		for first := range network.Round(fileCount - 1) {
+			bids, err := f.queryStore(store, 0, Range{startRound + first, startRound + first + 2})
+			if missing == first || missing == first+1 {
+				require.ErrorIs(t, err, fs.ErrNotExist)
+			} else {
+				require.NoError(t, err, "file %d is missing, and the range starts in file %d", missing, first)
+				require.Len(t, bids, 2)
+			}
+		}
+	}
+}
+
+func TestUnreadableLaterFileIsAGapOnlyIfItMayHaveAnAuctionOfTheRange(t *testing.T) {
+	const openingRound = 20
+	for _, isPending := range []bool{false, true} {
+		f := newFixture(t, true)
+		log := auctiontest.New(t, f.Network)
+		log.CommitCommands(2, log.NewCreate("late", 7, openingRound))
+		log.CommitLocks(openingRound)
+		index := int(maxListAge/f.Genesis.GetPeriod()) + 3
+		rounds := make([]roundEntries, index+2)
+		for offset := range rounds {
+			if rounds[offset].round = f.exportEntry(openingRound + network.Round(offset)); offset >= index {
+				rounds[offset].cursor.LastNumber = 1
+			} else if isPending {
+				rounds[offset].cursor = auctionCursor{1, []uint64{1}}
+			}
+		}
+		rounds[index].auctions = []*entry{f.exportAuctionEntry(log, "late", 0)}
+		rounds[index].auctions[0].Round = rounds[index].round.Round
+		f.options.FileDuration = time.Nanosecond
+		writer := requireValue(Create(t.Context(), f.store, openingRound, f.options))
+		for _, added := range rounds {
+			require.NoError(t, writer.addRound(t.Context(), added))
+			writer.options.Recipients = []age.Recipient{requireValue(age.GenerateX25519Identity()).Recipient()}
+		}
+		for _, cause := range []string{"decrypt", "does not exist"} {
+			_, err := f.queryStore(f.store, 0, Range{openingRound, openingRound + 1})
+			if gaps := getGaps(t, err); isPending {
+				require.Len(t, gaps, 1)
+				require.Contains(t, gaps[0].String(), cause)
+			} else {
+				require.Empty(t, gaps)
+			}
+			delete(f.store.objects, formatFileName(uint64(index)))
+		}
+	}
+}
