@@ -68,7 +68,7 @@ export class AuctionCache {
 
   /** Waits for the verified key of a locked auction. */
   waitKey(caller: Scope, locked: Auction): Promise<Uint8Array> {
-    const [request, dueAtMs] = [{ lockNumber: BigInt(locked.lockNumber ?? 0) }, this.nodes.chain.genesis.getTriggerTimeMs(locked.openingRound)];
+    const [request, dueAtMs] = [{ lockNumber: BigInt(locked.lockNumber ?? 0), onlyRelease: true }, this.nodes.chain.genesis.getTriggerTimeMs(locked.openingRound)];
     const fetchKey = (poll: Scope, extraHedgeDelayMs: number) => this.nodes.call(poll, { roles: ["gateways"], dueAtMs, extraHedgeDelayMs }, async (gateway, signal) => {
       const key = (await gateway.auctionProofs.getAuctionProof(request, { signal })).proof?.release?.key ?? new Uint8Array();
       checkAuctionKey(locked, key);

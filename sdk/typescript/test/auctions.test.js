@@ -94,3 +94,16 @@ test("a new client with a slow clock seals for the postponed close", async (t) =
   const receipt = await client.submit(await client.sealAuctionBid(trader, created, "1250", OPTIONS), OPTIONS);
   assert.ok(receipt.round > created.closingRounds[0]);
 });
+
+test("an auction's bid is checked while the default market is down", async (t) => {
+  const devnet = await startDevnet({ gatewayCount: 1, markets: "bonds" });
+  t.after(() => devnet.stop());
+  const [client, trader] = [new Client(devnet.networkFile, { market: "bonds" }), await TraderKey.fromPem(devnet.traderPem)];
+  await devnet.runAsExchange("auction", "create", "tender", "--close", "+16", "--market=bonds");
+  const bid = await client.sealAuctionBid(trader, await client.getAuction("tender", OPTIONS), "1250", OPTIONS);
+  await client.submit(bid, OPTIONS);
+  const [{ url: defaultUrl }] = JSON.parse(devnet.networkFile).roster.gateways;
+  process.kill(devnet.gateways.find(({ url }) => url === defaultUrl).pid, "SIGKILL");
+  const { payload, inclusion } = await client.checkAuctionBid(bid, OPTIONS);
+  assert.deepEqual([payload, inclusion.included], ["31323530", true]);
+});
