@@ -4,7 +4,9 @@
 package evidence
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"io"
 	"io/fs"
 
@@ -23,6 +25,17 @@ var ErrConflict = outputfile.ErrConflict
 // It replaces an existing file only if the new one shows all of that and more; see proof.CompareFiles.
 func SaveFile(ctx context.Context, chain *network.Chain, path string, permissions fs.FileMode, write func(io.Writer) error) error {
 	return outputfile.Save(ctx, path, permissions, write, func(saved, fresh io.Reader) (bool, error) {
-		return proof.CompareFiles(ctx, chain, saved, fresh)
+		savedHash, freshHash := sha256.New(), sha256.New()
+		replaces, err := proof.CompareFiles(ctx, chain, io.TeeReader(saved, savedHash), io.TeeReader(fresh, freshHash))
+		if err == nil || ctx.Err() != nil {
+			return replaces, err
+		}
+		// Identical bytes lose nothing, also in a kind of file that CompareFiles does not know, such as an auction's history.
+		_, savedErr := io.Copy(savedHash, saved)
+		_, freshErr := io.Copy(freshHash, fresh)
+		if savedErr == nil && freshErr == nil && bytes.Equal(savedHash.Sum(nil), freshHash.Sum(nil)) {
+			return false, nil
+		}
+		return false, err
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/client/archive"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/logqueue"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -95,6 +96,11 @@ func (r *archiveRun) openExisting(store archive.Store) (*archive.Archive, error)
 }
 
 func (r *archiveRun) run() error {
+	// A stuck reader of the output must not stop the holder, whose lease would keep its standby waiting. Execute flushes the errors.
+	progress := logqueue.NewWriter(r.command.OutOrStdout())
+	defer progress.Close()
+	r.command.SetOut(progress)
+	r.command.SetErr(logqueue.NewWriter(r.command.ErrOrStderr()))
 	service, err := r.connectService()
 	if err != nil {
 		return err

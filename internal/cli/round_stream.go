@@ -348,7 +348,7 @@ func (s *session) printRoundWithBids(opened *client.OpenedRound) error {
 	header.ReceivedAt = time.Now().UTC()
 	warnIfIncomplete(s.command, opened.Root)
 	// A bufio.Writer keeps its first error for Flush.
-	output := bufio.NewWriterSize(s.command.OutOrStdout(), outputBufferSize)
+	output := bufio.NewWriterSize(cancellableOutput{s}, outputBufferSize)
 	if !isJSON(s.command) {
 		anchoring := describeAnchor(header.AnchorStatus)
 		fmt.Fprintf(output, "round %d  due %s  %d bids  %s\n", header.Round, formatTime(header.TriggerTime), len(opened.Bids), anchoring)

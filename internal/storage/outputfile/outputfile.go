@@ -65,14 +65,23 @@ func Save(ctx context.Context, path string, permissions fs.FileMode, write func(
 		if err := fresh.Sync(); err != nil {
 			return err
 		}
-		// Without the lock, two writers could both find no file. A hard link would show that too, but not every file system has links.
+		// Any program can hold the lock of a directory, so only a replacement and a file system without this call wait for it.
+		if renameExclusively(fresh.Name(), path) == nil {
+			return nil
+		}
+		// Without the lock, two writers could both decide to replace the same contents.
 		lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
 		defer lock.Close()
+		if isLocked, _ := lock.TryLock(); !isLocked { // An error recurs below.
+			if replaces, err := compareWithSaved(ctx, path, fresh.File, decide); err != nil || !replaces {
+				return err
+			}
+		}
 		// A file that is complete is saved also after ctx has ended.
 		lockContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockTimeout)
 		defer cancel()
 		if _, err := lock.TryLockContext(lockContext, lockRetryInterval); err != nil {
-			return fmt.Errorf("lock the directory of %s: %w", path, err)
+			return fmt.Errorf("lock the directory of %s: %w; if another program holds a flock on it, choose a new file name", path, err)
 		}
 		if replaces, err := compareWithSaved(ctx, path, fresh.File, decide); err != nil || !replaces {
 			return err
