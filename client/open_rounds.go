@@ -97,6 +97,12 @@ func (e *Exchange) OpenRounds(ctx context.Context, first network.Round) iter.Seq
 // OpenRoundsEarly is OpenRounds, but yields an anchored round as soon as its bids are open, which is up to one
 // network trip before the keypers' signature exists. An unanchored round comes no earlier than from OpenRounds.
 func (e *Exchange) OpenRoundsEarly(ctx context.Context, first network.Round) iter.Seq2[*EarlyRound, error] {
+	return streamRounds(ctx, e.client.genesis, first, e.openPendingRound)
+}
+
+// streamRounds calls openPendingRound concurrently for a window of rounds, and yields them in order.
+func streamRounds(ctx context.Context, genesis *network.Genesis, first network.Round,
+	openPendingRound func(context.Context, network.Round, *pendingRound)) iter.Seq2[*EarlyRound, error] {
 	return func(yield func(*EarlyRound, error) bool) {
 		var requests sync.WaitGroup
 		ctx, cancel := context.WithCancel(ctx)
@@ -106,7 +112,7 @@ func (e *Exchange) OpenRoundsEarly(ctx context.Context, first network.Round) ite
 		next := first
 		startNext := func() {
 			round, started := next, &pendingRound{throttle: newThrottle(allowance{}), done: make(chan struct{})}
-			requests.Go(func() { e.openPendingRound(ctx, round, started) })
+			requests.Go(func() { openPendingRound(ctx, round, started) })
 			pending, next = append(pending, started), next+1
 		}
 		ticker := time.NewTicker(throttleInterval)
@@ -118,7 +124,7 @@ func (e *Exchange) OpenRoundsEarly(ctx context.Context, first network.Round) ite
 			}
 			// This also follows each yield, because at a period of throttleInterval every tick may find the oldest key set.
 			// The local clock only selects the window, so a wrong one changes no result.
-			last := min(e.client.genesis.GetDueRound(time.Now().Add(watchHorizon)), next+workingRoundCount)
+			last := min(genesis.GetDueRound(time.Now().Add(watchHorizon)), next+workingRoundCount)
 			for hasWaited && !pending[0].isKeySet.Load() && len(pending) < maxWatchedRoundCount && next <= last && pending[0].isLive.Load() {
 				startNext()
 			}
