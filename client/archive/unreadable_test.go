@@ -70,7 +70,7 @@ func TestUnreadableLaterFileIsAGapOnlyIfItMayHaveAnAuctionOfTheRange(t *testing.
 		writer := requireValue(Create(t.Context(), f.store, openingRound, f.options))
 		for _, added := range rounds {
 			require.NoError(t, writer.addRound(t.Context(), added))
-			writer.options.Recipients = []age.Recipient{requireValue(age.GenerateX25519Identity()).Recipient()}
+			writer.options.Recipients = []age.Recipient{requireValue(age.GenerateHybridIdentity()).Recipient()}
 		}
 		for _, cause := range []string{"decrypt", "does not exist"} {
 			_, err := f.queryStore(f.store, 0, Range{openingRound, openingRound + 1})
