@@ -81,16 +81,17 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 		IncompleteRounds    roundRanges `json:"incomplete_rounds,omitempty"`
 		IncompleteAuctions  []string    `json:"incomplete_auctions,omitempty"`
 		LastScheduledRound  uint64      `json:"last_scheduled_round,omitzero"`
+		Warnings            []string    `json:"warnings,omitempty"`
 	}{
 		report.GetRole(), report.GetSurvivingEntryCount(), readRoundRanges(report.GetIncompleteRounds()), report.GetIncompleteAuctions(),
-		report.GetLastScheduledRound(),
+		report.GetLastScheduledRound(), report.GetWarnings(),
 	}
 	advice := fmt.Sprintf(
 		"the schedule reaches round %d\nrepeat the roster proposals that were pending",
 		output.LastScheduledRound,
 	)
 	if output.Role == string(network.RoleGateway) {
-		advice = "if the group had lost its majority, recent enrolments and changes of the cutoff may be lost: check them\n" +
+		advice = "if the group had lost its majority, recent changes of the cutoff may be lost: check them\n" +
 			"in that case all delegated credentials have ended: issue new ones\n" +
 			"if \"tuvalo consumer list\" shows the consumer recovery, no bid expires: check the others, then remove it"
 	}
@@ -99,6 +100,9 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 	}
 	if len(output.IncompleteAuctions) > 0 {
 		advice += fmt.Sprintf("\nthe auctions %q may lack acknowledged bids: ask the traders of those that are open to submit again", output.IncompleteAuctions)
+	}
+	for _, warning := range output.Warnings {
+		advice += "\nwarning: " + warning
 	}
 	return printResult(
 		command,

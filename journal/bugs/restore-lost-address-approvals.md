@@ -20,5 +20,6 @@ Gateways already stored a proposal that they were sent, and approvals are signed
 
 **What remains.** A restore still loses the approval if neither the keypers nor a gateway had it, or if no gateway that has it answers the registry's first survey.
 No running node then knows of it, so nothing reports it. `committee status` lists the approvers, and an approval can be repeated.
+`TestRestoredRegistryKeepsAddressApprovalsThatNoOtherNodeGot` is an expected failure.
 
 **Tests.** `registry.TestRestoredRegistryTakesAddressApprovalsFromTheGateways` and `TestReturningKeypersGetTheAddressApprovalsOfTheirOutage` failed before.

@@ -37,7 +37,7 @@ They now keep the last 128 revocations with their spans, and a recovery reads th
 The rule for files of format 3, which have no spans, must see only the registry's list. One change of more than 128 traders leaves the keypers with some of them and no span, which would pass for complete.
 `recoverytest.TestRestoreOfBothGroupsFromBeforeARevocationRevokesNoOtherTrader` failed before. The three tests of the holes above now make such a change, so that they still reach the old rule.
 
-**Cost.** After a recovery that revokes every trader, the exchange enrols them again. A revocation that follows an enrolment reads the whole table of traders once.
+**Cost.** After a recovery that revokes every trader, the exchange enrols them again. [It is now reported](recovery-lost-enrolments.md). A revocation that follows an enrolment reads the whole table of traders once.
 
 **Tests.** `gateway.TestRevocationThatTheRegistryHasEvictedSurvivesARecovery`, `gateway.TestRecoveryFetchesAllRevocationsOverASlowLink` and
 `recoverytest.TestRestoreOfBothGroupsFromJustBeforeAnAcknowledgementIsDetected` failed before the fix.

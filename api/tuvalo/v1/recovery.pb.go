@@ -89,8 +89,10 @@ type RecoverGroupResponse struct {
 	LastScheduledRound uint64 `protobuf:"varint,4,opt,name=last_scheduled_round,json=lastScheduledRound,proto3" json:"last_scheduled_round,omitempty"`
 	// Set by gateways, also for earlier recoveries: the names of the auctions that may lack acknowledged bids.
 	IncompleteAuctions []string `protobuf:"bytes,200,rep,name=incomplete_auctions,json=incompleteAuctions,proto3" json:"incomplete_auctions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set by gateways, also for a recovery of the last week: losses of enrolments, each with its next step.
+	Warnings      []string `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroupResponse) Reset() {
@@ -158,6 +160,13 @@ func (x *RecoverGroupResponse) GetIncompleteAuctions() []string {
 	return nil
 }
 
+func (x *RecoverGroupResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 // Consecutive rounds that may lack acknowledged bids, because the gateways were rebuilt.
 // It is also the detail of the error with which a gateway refuses such a round.
 type IncompleteRounds struct {
@@ -219,13 +228,14 @@ const file_tuvalo_v1_recovery_proto_rawDesc = "" +
 	"\x18tuvalo/v1/recovery.proto\x12\ttuvalo.v1\"t\n" +
 	"\x13RecoverGroupRequest\x12-\n" +
 	"\x12ignore_unreachable\x18\x01 \x01(\bR\x11ignoreUnreachable\x12.\n" +
-	"\x13discard_lost_rounds\x18\x02 \x01(\bR\x11discardLostRounds\"\x8c\x02\n" +
+	"\x13discard_lost_rounds\x18\x02 \x01(\bR\x11discardLostRounds\"\xa8\x02\n" +
 	"\x14RecoverGroupResponse\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x122\n" +
 	"\x15surviving_entry_count\x18\x02 \x01(\x04R\x13survivingEntryCount\x12H\n" +
 	"\x11incomplete_rounds\x18\x03 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x120\n" +
 	"\x14last_scheduled_round\x18\x04 \x01(\x04R\x12lastScheduledRound\x120\n" +
-	"\x13incomplete_auctions\x18\xc8\x01 \x03(\tR\x12incompleteAuctions\"R\n" +
+	"\x13incomplete_auctions\x18\xc8\x01 \x03(\tR\x12incompleteAuctions\x12\x1a\n" +
+	"\bwarnings\x18\x05 \x03(\tR\bwarnings\"R\n" +
 	"\x10IncompleteRounds\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +

@@ -47,6 +47,8 @@ var commandHandlers = map[byte]commandHandler{
 	commandRevoke:             handleItems((*Machine).applyRevoke),
 	commandChangeTraders:      (*Machine).applyTraderChange,
 	commandRaiseRevision:      handleItems((*Machine).applyRaiseRevision),
+	commandCheckTraderLoss:    handleItems((*Machine).applyCheckTraderLoss),
+	commandRestoreEnrolments:  handleItems((*Machine).applyRestoreEnrolment),
 	commandMarkFull:           handleItems((*Machine).applyMarkFull),
 	commandInsertAttestations: (*Machine).applyInsertion,
 	commandRecordProofLoss:    handleItems((*Machine).applyRecordProofLoss),

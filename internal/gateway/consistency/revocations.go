@@ -10,15 +10,22 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// ConfirmTraderChange calls commit, which commits change, and copies its revocations to the witnesses.
+// ConfirmTraderChange calls commit, which commits change, and copies it to the witnesses.
 // The next confirmation stores its revision, which a recovery then does not use again.
 func (b *Barrier) ConfirmTraderChange(ctx context.Context, change bidlog.TraderChange, commit func() (bidlog.ChangeResult, error),
 ) (result bidlog.ChangeResult, err error) {
 	err = b.witness.CopyRevocations(ctx, func() (_ witness.Revocations, err error) {
 		result, err = commit()
 		b.witness.RecordTraderRevision(result.Revision)
-		if err != nil || result.IsConflict || !change.IsRevocation {
+		if err != nil || result.IsConflict {
 			return witness.Revocations{}, err
+		}
+		if !change.IsRevocation {
+			enrolled := make(map[network.Identity]uint32, len(change.Traders))
+			for _, trader := range change.Traders {
+				enrolled[trader.Identity] = trader.BidsPerSecond
+			}
+			return witness.Revocations{ChangeRevision: result.Revision, Enrolled: enrolled}, nil
 		}
 		return b.listNewRevocations(ctx, change.Traders, result.Revision)
 	})
@@ -40,7 +47,7 @@ func (b *Barrier) listNewRevocations(ctx context.Context, traders []bidlog.Trade
 	for _, trader := range traders {
 		revisions[trader.Identity] = max(revisions[trader.Identity], revision)
 	}
-	return witness.Revocations{Traders: revisions, PreviousRevision: previous}, nil
+	return witness.Revocations{Traders: revisions, PreviousRevision: previous, ChangeRevision: revision}, nil
 }
 
 // CopyCredentialRevocation sends nothing for a repeated revocation, which a revoked credential can request.

@@ -1,7 +1,7 @@
 // Package rebuild prepares the first commands of a new generation, when an operator recovers a market from one survivor.
 //
 // The survivor's log may lack confirmed commands. So the new generation marks every round that may have lost
-// a bid, and repeats from the witnesses what must not be undone: closes, revocations, full rounds, anchors and the marks of discards.
+// a bid, and repeats from the witnesses what must not be undone: closes, trader changes, full rounds, anchors and the marks of discards.
 // If the market has had a consumer, it also suspends the expiry.
 package rebuild
 
@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"time"
 
@@ -54,7 +53,7 @@ type Rebuilder struct {
 
 // FillStatus reports the marked rounds, and warns of those that only a recovery can discard.
 func (r *Rebuilder) FillStatus(status *tuvalov1.NodeStatus) {
-	status.IncompleteRounds = r.listIncompleteRounds()
+	status.IncompleteRounds, status.Warnings = r.listIncompleteRounds(), append(status.Warnings, r.listTraderWarnings()...)
 	// Only a recovery asks the removed gateways, which may have these rounds.
 	if lost := r.History.GetLostRounds(); len(lost) > 0 && len(r.Group.ListRecoverySources()) == 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("no gateway has a whole copy of %s; restore their "+
@@ -104,20 +103,8 @@ func (r *Rebuilder) PrepareRebuild(
 	}
 	loss.UncertainRounds = loss.UncertainRounds.Union(r.Witness.GetDiscardedRounds())
 	var traderChanges [][]byte
-	err = r.Group.View(func(state pebble.Reader) error {
-		revisions, err := bidlog.ReadTraderRevisions(state)
-		loss.RevokedTraders = grant.ListLostRevocations(revisions)
-		if err != nil {
-			return err
-		}
-		requiredRevision := grant.FindRequiredRevision(revisions)
-		if requiredRevision == math.MaxUint64 {
-			r.Logger.Error("the registry lacks some revocations, so the recovery revokes every trader; enrol them again")
-		} else if requiredRevision > 0 {
-			r.Logger.Error("the registry lacks some revocations, so the recovery revokes every trader, unless the last entries " +
-				`of this gateway's log have them; if "tuvalo trader list" is empty, enrol the traders again`)
-		}
-		traderChanges, err = bidlog.EncodeLostChanges(state, loss.RevokedTraders, grant.GetHighestRevision(), requiredRevision)
+	err = r.Group.View(func(state pebble.Reader) (err error) {
+		loss.RevokedTraders, traderChanges, err = r.planTraderChanges(state, grant, mark)
 		return err
 	})
 	if err != nil {
@@ -229,7 +216,7 @@ func (r *Rebuilder) newRecoveryMark() (bidlog.RecoveryMark, error) {
 
 // ReportRebuild implements replicaadmin.Rebuilder.
 func (r *Rebuilder) ReportRebuild(context.Context) *tuvalov1.RecoverGroupResponse {
-	report, marked := &tuvalov1.RecoverGroupResponse{IncompleteRounds: r.listIncompleteRounds()}, r.Log.GetIncompleteRounds()
+	report, marked := &tuvalov1.RecoverGroupResponse{IncompleteRounds: r.listIncompleteRounds(), Warnings: r.listTraderWarnings()}, r.Log.GetIncompleteRounds()
 	for _, listed := range r.Auctions.ListAuctions(0, auction.MaxAuctionCount, func(listed *auction.Auction) bool {
 		return len(setkey.SelectClosingRounds(listed, marked)) > 0
 	}) {

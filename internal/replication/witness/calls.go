@@ -136,6 +136,10 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 }
 
 func (s *Server) serveRevocations(_ context.Context, from caller, request *peerpb.Revocations) (*response, error) {
+	// A write would block the readers of the revocations until the disk has space.
+	if s.runtime.Data.IsBlocked() && !slices.ContainsFunc(request.GetRevocations(), func(entry *revocation) bool { return !isLoggedChange(entry) }) {
+		return nil, errors.New("store an enrolment: the disk is full")
+	}
 	_, _, err := s.revocations.addRevocations(from.market, request.GetRevocations())
 	return &response{Record: s.getRecord(from.market)}, err
 }

@@ -100,6 +100,8 @@ type Grant struct {
 	// and has the set keys of auctions, also of those that do not exist.
 	UncertainRounds roundset.Set
 	revocations     []*revocation
+	// changes is a result of mergeChanges.
+	changes []*revocation
 	// lastGapRevision is the highest revision at which revocations may lack one, or 0.
 	lastGapRevision uint64
 	// known is the registry's record after the claim.
@@ -109,6 +111,7 @@ type Grant struct {
 // setRevocations takes a result of mergeRevocations.
 func (g *Grant) setRevocations(entries []*revocation) {
 	g.revocations, g.lastGapRevision = slices.DeleteFunc(slices.Clone(entries), isSpan), findLastGap(entries, g.known.GetRevocationRevision())
+	g.changes = mergeChanges(entries, maxLoggedChangeCount)
 }
 
 // CommitClaim returns once the keypers and a registry majority have synced claim, and the latter knows no higher generation. From then on no
@@ -126,7 +129,7 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	grant.known = c.getRecord()
 	grant.setRevocations(gathered.revocations)
 	// Revocation files of format 3 have no spans.
-	if !slices.ContainsFunc(gathered.revocations, isSpan) && grant.getHighestCopiedRevision() >= grant.lastGapRevision {
+	if len(mergeSpans(gathered.revocations)) == 0 && grant.getHighestCopiedRevision() >= grant.lastGapRevision {
 		grant.lastGapRevision = 0
 	}
 	termStarts, witnessed, err := c.exchangeWithKeypers(ctx)
@@ -216,12 +219,13 @@ func (c *Client) sendClaim(ctx context.Context, claim Claim) ([]registryAnswer, 
 	return responses, err
 }
 
-// ListLostRevocations returns the traders whose revocation the replica may lack.
+// ListLostRevocations returns the traders whose revocation the replica may lack, except those of ListLostEnrolments.
 // revisions holds the revision of each trader's last change that the replica knows to be committed.
 func (g Grant) ListLostRevocations(revisions map[network.Identity]uint64) (traders []network.Identity) {
+	enrolments := g.findLostEnrolments(revisions)
 	for _, copied := range g.revocations {
 		trader := network.Identity(copied.GetSubject())
-		if !copied.GetIsCredential() && isMissing(copied, g.survivorNumber, revisions[trader]) {
+		if _, isEnrolled := enrolments[trader]; !isEnrolled && !copied.GetIsCredential() && isMissing(copied, g.survivorNumber, revisions[trader]) {
 			traders = append(traders, trader)
 		}
 	}
@@ -232,18 +236,27 @@ func (g Grant) ListLostRevocations(revisions map[network.Identity]uint64) (trade
 // has evicted or lost one, and the replica lacks it too unless its unapplied entries reach the result.
 // revisions is that of ListLostRevocations.
 func (g Grant) FindRequiredRevision(revisions map[network.Identity]uint64) uint64 {
-	var survivorRevision uint64
+	survivorRevision := findSurvivorRevision(revisions)
+	if len(g.revocations) == maxRevocationCount && isMissing(g.revocations[maxRevocationCount-1], g.survivorNumber, survivorRevision) {
+		return math.MaxUint64
+	}
+	return g.convertGap(g.lastGapRevision, survivorRevision)
+}
+
+func findSurvivorRevision(revisions map[network.Identity]uint64) (survivorRevision uint64) {
 	for _, revision := range revisions {
 		survivorRevision = max(survivorRevision, revision)
 	}
-	mayBeEvicted := len(g.revocations) == maxRevocationCount && isMissing(g.revocations[maxRevocationCount-1], g.survivorNumber, survivorRevision)
+	return survivorRevision
+}
+
+// convertGap returns the revision that the replica's unapplied entries must reach for it to have the change with gapRevision, or 0 if it has applied that.
+func (g Grant) convertGap(gapRevision, survivorRevision uint64) uint64 {
 	switch {
-	case mayBeEvicted:
-		return math.MaxUint64
-	case g.lastGapRevision <= survivorRevision:
+	case gapRevision <= survivorRevision:
 		return 0
 	case g.hasUsableTail:
-		return g.lastGapRevision
+		return gapRevision
 	}
 	return math.MaxUint64
 }
@@ -255,7 +268,11 @@ func (g Grant) ListFullRounds() []network.Round {
 
 // GetHighestRevision returns the highest revision of the traders that any earlier generation is known to have reached.
 func (g Grant) GetHighestRevision() uint64 {
-	return max(g.known.GetTraderRevision(), g.getHighestCopiedRevision())
+	revision := max(g.known.GetTraderRevision(), g.getHighestCopiedRevision())
+	if len(g.changes) > 0 {
+		return max(revision, g.changes[0].GetRevision())
+	}
+	return revision
 }
 
 func (g Grant) getHighestCopiedRevision() (revision uint64) {

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +12,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// MaxKeyperRevocationCount keeps the register below 10 KB, because each revocation sends all of it to every keyper.
+// MaxKeyperRevocationCount keeps the register below 20 KB, because each change of the traders sends all of it to every keyper.
+// It bounds the revocations and the logged changes separately.
 const MaxKeyperRevocationCount = 128
 
 // keyperRevocations keeps the latest revocations of traders at the keypers, for a recovery whose registry has lost them.
@@ -30,10 +32,12 @@ func newKeyperRevocations(keypers *quorum.Client, market network.Hash) *keyperRe
 
 // mergeLatestRevocations omits credentials, which a recovery ends anyway. No span of its result covers an evicted revocation.
 func mergeLatestRevocations(a, b *peerpb.Revocations) *peerpb.Revocations {
-	var kept, spans []*revocation
+	var kept, spans, changes []*revocation
 	var evictedRevision uint64
 	for _, entry := range mergeRevocations(a.GetRevocations(), b.GetRevocations()) {
 		switch {
+		case isLoggedChange(entry):
+			changes = append(changes, entry)
 		case isSpan(entry):
 			spans = append(spans, &revocation{PreviousRevision: max(entry.GetPreviousRevision(), evictedRevision), Revision: entry.GetRevision()})
 		case entry.GetIsCredential():
@@ -43,7 +47,7 @@ func mergeLatestRevocations(a, b *peerpb.Revocations) *peerpb.Revocations {
 			evictedRevision = max(evictedRevision, entry.GetRevision())
 		}
 	}
-	return &peerpb.Revocations{Revocations: append(kept, mergeSpans(spans)...)}
+	return &peerpb.Revocations{Revocations: slices.Concat(kept, mergeSpans(spans), mergeChanges(changes, MaxKeyperRevocationCount))}
 }
 
 // writeCopies makes one attempt, unless the keypers have confirmed copies before.
@@ -63,12 +67,15 @@ func (k *keyperRevocations) writeCopies(ctx context.Context, copies *peerpb.Revo
 	return err
 }
 
-// fillGaps adds the keypers' revocations to grant, if the registry's list has a gap.
+// fillGaps adds the keypers' logged changes to grant, and their revocations if the registry's list has a gap.
 func (k *keyperRevocations) fillGaps(ctx context.Context, grant *Grant, registryList []*revocation) error {
-	if grant.lastGapRevision == 0 {
+	if grant.lastGapRevision == 0 && grant.findLastUnlogged() == 0 {
 		return nil
 	}
 	fetched, err := k.register.Fetch(ctx)
-	grant.setRevocations(mergeRevocations(registryList, fetched.GetRevocations()))
+	merged := mergeRevocations(registryList, fetched.GetRevocations())
+	if grant.changes = mergeChanges(merged, maxLoggedChangeCount); grant.lastGapRevision != 0 {
+		grant.setRevocations(merged)
+	}
 	return err
 }

@@ -9,6 +9,9 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
@@ -25,6 +28,8 @@ const (
 	// and a recovery that may lack those revokes every trader.
 	maxRevocationCount = 100_000
 	maxRevocationsSize = 64 * maxRevocationCount
+	// changeCopyTimeout leaves most of an enrolment's timeout to its confirmation.
+	changeCopyTimeout = 2 * time.Second
 )
 
 type revocation = peerpb.Revocation
@@ -36,6 +41,9 @@ type Revocations struct {
 	Credentials []credential.ID
 	// Traders has every revocation after PreviousRevision that is in force, up to the latest one that it has.
 	PreviousRevision uint64
+	// ChangeRevision is that of a change to log, or 0. If that is an enrolment, Enrolled maps its traders to their rate limits.
+	ChangeRevision uint64
+	Enrolled       map[network.Identity]uint32
 }
 
 // compareRevocations puts the latest first. A credential's has no end, and counts as later than any trader's.
@@ -44,7 +52,7 @@ func compareRevocations(a, b *revocation) int {
 		bytes.Compare(a.GetSubject(), b.GetSubject()))
 }
 
-// mergeRevocations returns the latest revocation of each subject, and then the spans. It omits malformed entries.
+// mergeRevocations returns the latest revocation of each subject, and then the spans and the logged changes. It omits malformed entries.
 func mergeRevocations(lists ...[]*revocation) []*revocation {
 	type subject struct {
 		id           network.Identity
@@ -61,7 +69,8 @@ func mergeRevocations(lists ...[]*revocation) []*revocation {
 			latest[key] = next
 		}
 	}
-	return append(slices.SortedFunc(maps.Values(latest), compareRevocations)[:min(len(latest), maxRevocationCount)], mergeSpans(all)...)
+	kept := slices.SortedFunc(maps.Values(latest), compareRevocations)[:min(len(latest), maxRevocationCount)]
+	return slices.Concat(kept, mergeSpans(all), mergeChanges(all, maxLoggedChangeCount))
 }
 
 // isMissing reports whether a survivor, whose last change of the trader has traderRevision, may lack copied.
@@ -86,11 +95,16 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	for _, id := range listed.Credentials {
 		copies = append(copies, &revocation{Subject: id[:], IsCredential: true, Generation: math.MaxUint64})
 	}
-	if err != nil || len(copies) == 0 {
+	if err != nil {
 		return err
 	}
+	changes := encodeChange(before.Generation.Number, listed.ChangeRevision, listed.Enrolled)
+	if len(copies) == 0 {
+		c.copyChanges(ctx, changes)
+		return nil
+	}
 	span := &revocation{PreviousRevision: listed.PreviousRevision, Revision: highestRevision}
-	request := &peerpb.Revocations{Revocations: mergeRevocations(append(copies, span))}
+	request := &peerpb.Revocations{Revocations: mergeRevocations(append(copies, span), changes)}
 	if _, err := c.callMajority(ctx, transport.KindRevocations, request); err != nil {
 		return err
 	}
@@ -103,6 +117,22 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	}
 	c.learnRecord(&record{RevocationRevision: highestRevision})
 	return nil
+}
+
+// copyChanges offers the logged changes of an enrolment to both witnesses. A failure refuses no enrolment, because a recovery reports what it lacks.
+func (c *Client) copyChanges(ctx context.Context, changes []*revocation) {
+	if len(changes) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeCopyTimeout)
+	defer cancel()
+	request := &peerpb.Revocations{Revocations: changes}
+	var calls errgroup.Group
+	calls.Go(func() error { return c.keyperRevocations.writeCopies(ctx, request) })
+	_, err := c.callMajority(ctx, transport.KindRevocations, request)
+	if err := errors.Join(err, calls.Wait()); err != nil {
+		c.runtime.Log.Warn("an enrolment was not copied to both witnesses, so a recovery may lose it", "error", err)
+	}
 }
 
 // GetRevocationRevision returns a revision through which a registry majority has stored every revocation of a trader.

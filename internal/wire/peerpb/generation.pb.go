@@ -724,7 +724,10 @@ type Revocation struct {
 	Revision     uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsCredential bool   `protobuf:"varint,4,opt,name=is_credential,json=isCredential,proto3" json:"is_credential,omitempty"`
 	// An entry without a subject says that its list has every revocation after `previous_revision`, through `revision`.
+	// If the two are equal, the entry logs the change with that revision: an enrolment if it has `enrolled_trader`, and otherwise a revocation.
 	PreviousRevision uint64 `protobuf:"varint,5,opt,name=previous_revision,json=previousRevision,proto3" json:"previous_revision,omitempty"`
+	EnrolledTrader   []byte `protobuf:"bytes,6,opt,name=enrolled_trader,json=enrolledTrader,proto3" json:"enrolled_trader,omitempty"`
+	BidsPerSecond    uint32 `protobuf:"varint,7,opt,name=bids_per_second,json=bidsPerSecond,proto3" json:"bids_per_second,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -790,6 +793,20 @@ func (x *Revocation) GetIsCredential() bool {
 func (x *Revocation) GetPreviousRevision() uint64 {
 	if x != nil {
 		return x.PreviousRevision
+	}
+	return 0
+}
+
+func (x *Revocation) GetEnrolledTrader() []byte {
+	if x != nil {
+		return x.EnrolledTrader
+	}
+	return nil
+}
+
+func (x *Revocation) GetBidsPerSecond() uint32 {
+	if x != nil {
+		return x.BidsPerSecond
 	}
 	return 0
 }
@@ -1037,7 +1054,7 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0eis_catching_up\x18\x06 \x01(\bR\fisCatchingUp\x12)\n" +
 	"\x10revocations_hash\x18\a \x01(\fR\x0frevocationsHash\x120\n" +
 	"\x14has_lost_revocations\x18\b \x01(\bR\x12hasLostRevocations\x12*\n" +
-	"\x11is_minimum_lifted\x18\t \x01(\bR\x0fisMinimumLifted\"\xb4\x01\n" +
+	"\x11is_minimum_lifted\x18\t \x01(\bR\x0fisMinimumLifted\"\x85\x02\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\fR\asubject\x12\x1e\n" +
@@ -1046,7 +1063,9 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12#\n" +
 	"\ris_credential\x18\x04 \x01(\bR\fisCredential\x12+\n" +
-	"\x11previous_revision\x18\x05 \x01(\x04R\x10previousRevision\"K\n" +
+	"\x11previous_revision\x18\x05 \x01(\x04R\x10previousRevision\x12'\n" +
+	"\x0fenrolled_trader\x18\x06 \x01(\fR\x0eenrolledTrader\x12&\n" +
+	"\x0fbids_per_second\x18\a \x01(\rR\rbidsPerSecond\"K\n" +
 	"\vRevocations\x12<\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\x9a\x04\n" +
 	"\x0fGenerationTable\x12F\n" +

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/recovery.proto.
  */
 export const file_tuvalo_v1_recovery: GenFile = /*@__PURE__*/
-  fileDesc("Chh0dXZhbG8vdjEvcmVjb3ZlcnkucHJvdG8SCXR1dmFsby52MSJOChNSZWNvdmVyR3JvdXBSZXF1ZXN0EhoKEmlnbm9yZV91bnJlYWNoYWJsZRgBIAEoCBIbChNkaXNjYXJkX2xvc3Rfcm91bmRzGAIgASgIIrcBChRSZWNvdmVyR3JvdXBSZXNwb25zZRIMCgRyb2xlGAEgASgJEh0KFXN1cnZpdmluZ19lbnRyeV9jb3VudBgCIAEoBBI2ChFpbmNvbXBsZXRlX3JvdW5kcxgDIAMoCzIbLnR1dmFsby52MS5JbmNvbXBsZXRlUm91bmRzEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAQgASgEEhwKE2luY29tcGxldGVfYXVjdGlvbnMYyAEgAygJIjsKEEluY29tcGxldGVSb3VuZHMSEwoLZmlyc3Rfcm91bmQYASABKAQSEgoKbGFzdF9yb3VuZBgCIAEoBDJiCg9SZWNvdmVyeVNlcnZpY2USTwoMUmVjb3Zlckdyb3VwEh4udHV2YWxvLnYxLlJlY292ZXJHcm91cFJlcXVlc3QaHy50dXZhbG8udjEuUmVjb3Zlckdyb3VwUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw");
+  fileDesc("Chh0dXZhbG8vdjEvcmVjb3ZlcnkucHJvdG8SCXR1dmFsby52MSJOChNSZWNvdmVyR3JvdXBSZXF1ZXN0EhoKEmlnbm9yZV91bnJlYWNoYWJsZRgBIAEoCBIbChNkaXNjYXJkX2xvc3Rfcm91bmRzGAIgASgIIskBChRSZWNvdmVyR3JvdXBSZXNwb25zZRIMCgRyb2xlGAEgASgJEh0KFXN1cnZpdmluZ19lbnRyeV9jb3VudBgCIAEoBBI2ChFpbmNvbXBsZXRlX3JvdW5kcxgDIAMoCzIbLnR1dmFsby52MS5JbmNvbXBsZXRlUm91bmRzEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAQgASgEEhwKE2luY29tcGxldGVfYXVjdGlvbnMYyAEgAygJEhAKCHdhcm5pbmdzGAUgAygJIjsKEEluY29tcGxldGVSb3VuZHMSEwoLZmlyc3Rfcm91bmQYASABKAQSEgoKbGFzdF9yb3VuZBgCIAEoBDJiCg9SZWNvdmVyeVNlcnZpY2USTwoMUmVjb3Zlckdyb3VwEh4udHV2YWxvLnYxLlJlY292ZXJHcm91cFJlcXVlc3QaHy50dXZhbG8udjEuUmVjb3Zlckdyb3VwUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw");
 
 /**
  * @generated from message tuvalo.v1.RecoverGroupRequest
@@ -78,6 +78,13 @@ export type RecoverGroupResponse = Message<"tuvalo.v1.RecoverGroupResponse"> & {
    * @generated from field: repeated string incomplete_auctions = 200;
    */
   incompleteAuctions: string[];
+
+  /**
+   * Set by gateways, also for a recovery of the last week: losses of enrolments, each with its next step.
+   *
+   * @generated from field: repeated string warnings = 5;
+   */
+  warnings: string[];
 };
 
 /**
