@@ -180,6 +180,26 @@ func TestRecoveryOfABatchKeepsItsOrderOrMarksAllItsRounds(t *testing.T) {
 	}
 }
 
+// The gap has a plain prefix and whole batches of rounds 1 to 3. Round 1 has its proof before the gap.
+func TestRecoveryOfPrefixesKeepsEachKeypersLongerAttestations(t *testing.T) {
+	const batch = "\x00\x03\x64\x02\x80\x01"
+	g := newTestGroup(t, 0)
+	g.ActiveFormat = bidlog.PrefixFormat
+	g.addAttestation(1, 0)
+	g.addAttestation(1, 1)
+	g.addMembers(1)
+	offset, _ := g.addAttestation(1, 2)
+	g.addBatchAttestation(1, 0, batch)
+	g.addBatchAttestation(1, 1, batch)
+	commands := g.members[0].ListUnappliedCommands()
+	end, _ := g.addBatchAttestation(1, 2, batch)
+	expected, actual, marked := g.recoverRounds(offset, end-offset, 2, commands)
+	require.Len(t, expected, 6)
+	require.Subset(t, actual, slices.Concat(expected[:2], expected[3:]))
+	require.Equal(t, expected[:2], actual[:2])
+	require.True(t, slices.Equal(expected, actual) || marked.Contains(3), "the proof of round 3 has changed without a mark")
+}
+
 // A later attestation lies between two gaps, of which the first held the repeated one.
 func TestProofWithAttestationsOfAnUnknownGapIsMarked(t *testing.T) {
 	g := newTestGroup(t, 0)
