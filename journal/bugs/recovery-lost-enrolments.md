@@ -30,7 +30,7 @@ If the survivor's whole log does not reach the last missing revision, or every t
 **Compatibility.** An entry has the form of an empty span, which older nodes drop. A change at an older gateway is a missing revision, and so is reported.
 The recovery has two new commands, which need data format 6.
 
-**Cost.** An enrolment makes one more synced write at each witness, in parallel. The keypers' register grows from 10 to 20 KB, and a registry node's file by up to 600 KB.
+**Cost.** An enrolment makes one more synced write at each witness, in parallel, which concurrent enrolments share. The keypers' register grows from 10 to 20 KB, and a registry node's file by up to 600 KB.
 
 **What remains.** After a restore of both groups, only the last 128 revocations and 128 log entries survive. Beyond that, enrolments are lost or every trader is revoked, with the report.
 `TestRestoreReportsEnrolmentsWithoutACopy` and `TestRestoreReportsThatItRevokesEveryTrader` have an expected failure for each.

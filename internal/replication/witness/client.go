@@ -62,6 +62,7 @@ type Client struct {
 	keyperReserver    *keyperReserver
 	keyperPacer       *keyperPacer
 	keyperRevocations *keyperRevocations
+	changeCopies      changeCopies
 	keyperCallCount   prometheus.Counter
 	// hasKeyperConfirmation is set if the keypers have confirmed the record since the last check of runKeyperReports.
 	hasKeyperConfirmation atomic.Bool

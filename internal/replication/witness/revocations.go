@@ -9,9 +9,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
@@ -28,8 +25,6 @@ const (
 	// and a recovery that may lack those revokes every trader.
 	maxRevocationCount = 100_000
 	maxRevocationsSize = 64 * maxRevocationCount
-	// changeCopyTimeout leaves most of an enrolment's timeout to its confirmation.
-	changeCopyTimeout = 2 * time.Second
 )
 
 type revocation = peerpb.Revocation
@@ -117,22 +112,6 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	}
 	c.learnRecord(&record{RevocationRevision: highestRevision})
 	return nil
-}
-
-// copyChanges offers the logged changes of an enrolment to both witnesses. A failure refuses no enrolment, because a recovery reports what it lacks.
-func (c *Client) copyChanges(ctx context.Context, changes []*revocation) {
-	if len(changes) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, changeCopyTimeout)
-	defer cancel()
-	request := &peerpb.Revocations{Revocations: changes}
-	var calls errgroup.Group
-	calls.Go(func() error { return c.keyperRevocations.writeCopies(ctx, request) })
-	_, err := c.callMajority(ctx, transport.KindRevocations, request)
-	if err := errors.Join(err, calls.Wait()); err != nil {
-		c.runtime.Log.Warn("an enrolment was not copied to both witnesses, so a recovery may lose it", "error", err)
-	}
 }
 
 // GetRevocationRevision returns a revision through which a registry majority has stored every revocation of a trader.
