@@ -184,6 +184,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [node-transport](node-transport.md) | The TypeScript SDK's connections in Node | |
 | [session-order](session-order.md) | Ordering a trader's bids without a round trip for each | |
 | [session-journal](session-journal.md) | Client IDs that survive a trader's crash | |
+| [journal-completeness](journal-completeness.md) | How a trader's journal knows that it is complete | |
 | [next-round](next-round.md) | The first round that a bid can still reach | |
 | [bid-list](bid-list.md) | A trader's list of its bids | |
 | [send-margin](send-margin.md) | How long before its trigger time a client stops sending a bid | |
@@ -271,13 +272,50 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The CLI could not give a restarted registry the keypers' new addresses](bugs/address-change-from-the-cli.md)
 - [A round stayed unanchored after two of its signers were wiped](bugs/anchor-search-without-copies.md)
 - [Any local user could run `admin recover` and `admin declare-lost`](bugs/any-local-user-can-discard-data.md)
+- [Any reader could sign an archive and stop all expiry](bugs/any-reader-signed-archives-and-added-consumers.md)
+- [An archive forgot its encryption after an early crash](bugs/archive-forgot-its-encryption.md)
+- [The archiver removed the rosters from its head](bugs/archive-head-lost-its-rosters.md)
+- [The archive's readers gave incomplete answers with status 0](bugs/archive-readers-hid-their-gaps.md)
+- [The archiver dropped the opened bids of undecided rounds](bugs/archiver-dropped-undecided-rounds.md)
+- [The archiver passed rounds that its store did not hold](bugs/archiver-passed-rounds-that-its-store-lacked.md)
 - [A removed keyper's attestations could be lost at its retirement](bugs/attestations-of-removed-keypers.md)
 - [Any reader could move or remove another's consumer](bugs/any-reader-moved-any-consumer.md)
 - [The largest payloads did not fit a cell of the CSV](bugs/archive-csv-cell-overflow.md)
 - [`archive verify` accepted an archive without one of its auctions](bugs/archive-without-an-auction.md)
 - [`archive run` did not resume after its first run, or wait at a takeover](bugs/archiver-did-not-resume.md)
 - [An auction that had lost bids opened without a warning](bugs/anchored-auction-hid-its-mark.md)
+- [`auction audit` refused a receipt with a later roster](bugs/auction-audit-refused-a-later-receipt.md)
+- [`bid check` of an auction's kept bid needed the default market](bugs/auction-check-needed-the-default-market.md)
 - [An auction's command was refused although it took effect](bugs/auction-command-refused-but-recorded.md)
+- [An auction command took effect long after its timeout](bugs/auction-command-took-effect-after-its-timeout.md)
+- [An auction's bids expired ahead of a consumer](bugs/auction-expired-ahead-of-a-consumer.md)
+- [A creation that was refused for a limit was recorded](bugs/auction-refusal-ignored-a-second-copy.md)
+- [A blocked output stopped a consumer's holder and its standby](bugs/blocked-output-stopped-a-holder.md)
+- [A burst before an auction's close was too late](bugs/burst-before-a-close-refetched-the-auction.md)
+- [A damaged divergence file made a salvage discard intact rounds](bugs/damaged-divergence-costs-a-segment.md)
+- [An upgraded keyper never repaired `founding/generation-copies`](bugs/damaged-generation-copies-stayed.md)
+- [One damaged byte in the newest file stopped the archiver](bugs/damaged-last-file-stopped-the-archiver.md)
+- [A discarded round changed after it had opened](bugs/discarded-round-changed-after-opening.md)
+- [Readers of the previous version skipped a restored archive file](bugs/earlier-readers-skipped-a-restored-archive-file.md)
+- [A late trigger after another late one had the age 0](bugs/equally-late-triggers-had-no-age.md)
+- [`store verify` called an expired auction's file damage](bugs/expired-auction-reported-as-damage.md)
+- [An expired auction stopped the archiver for good](bugs/expired-auction-stopped-the-archiver.md)
+- [A fallback nameserver's answer overruled the first one's](bugs/fallback-nameserver-overruled-the-first.md)
+- [An auction with `--final-at-close` got a new close after its close](bugs/final-auction-resumed-after-its-close.md)
+- [A first stream skipped the rounds that an outage of the gateways had left unopened](bugs/first-start-in-an-outage-of-the-gateways.md)
+- [A full disk cost new auctions their anchors](bugs/full-disk-stopped-the-auction-log.md)
+- [The stream of a halted auction timed out instead of refusing](bugs/halted-auction-stream-timed-out.md)
+- [A halted auction took bids again after its lock](bugs/halted-auction-took-bids-after-its-lock.md)
+- [The HTTP API's receipt of an auction's bid did not verify offline](bugs/http-receipt-of-an-auction-did-not-verify.md)
+- [A journal filled with the bids of past rounds](bugs/journal-filled-with-past-bids.md)
+- [A journal that had lost its end made second bids](bugs/journal-loss-made-second-bids.md)
+- [The list of a trader's bids omitted auctions](bugs/list-omitted-auctions.md)
+- [The live page showed stale auctions](bugs/live-page-showed-stale-auctions.md)
+- [The suggested lookup denied the bid of an auction](bugs/lookup-hint-omitted-the-auction.md)
+- [Lost and discarded sets of auctions never expired](bugs/lost-auction-sets-never-expire.md)
+- [A malformed `auction create` made the network's first long-term key](bugs/malformed-auction-made-the-first-key.md)
+- [An auction that had lost its best bid opened with status 0](bugs/marked-auction-opened-with-status-0.md)
+- [A recovery marked hours of rounds that had no bid](bugs/marks-far-from-any-bid.md)
 - [Auction commands waited in vain, or blamed a proxy](bugs/misleading-auction-messages.md)
 - [The auction example kept a wrong `-from`](bugs/auction-example-kept-a-wrong-first-round.md)
 - [The bench kept too little evidence to explain a stall](bugs/bench-kept-no-evidence-of-a-stall.md)
@@ -366,15 +404,56 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
 - [Non-voting gateways raised the number of refusals that ends a call](bugs/non-voting-gateways-in-refusals.md)
 - [Restored gateways of the old version call an upgraded survivor unreachable](bugs/old-version-misses-an-upgraded-survivor.md)
+- [An opened round had other bids after a restore of both groups](bugs/opened-round-changed-after-a-restore.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
 - [In a long outage, one stream exhausted nginx's connections](bugs/outage-exhausts-a-proxy.md)
+- [One lying keyper's answers could stop a market](bugs/padded-and-replayed-answers.md)
 - [With proof version 2, exports fell ever further behind their stream](bugs/pending-exports-fell-behind.md)
 - [A lagging registry node dropped a keyper's post](bugs/post-dropped-by-a-lagging-node.md)
 - [A named market could fail every large request for proofs](bugs/proof-batches-on-slow-links.md)
+- [A proof changed without a mark](bugs/proof-changed-without-a-mark.md)
+- [Proof version 2 was approved before the gateways could archive it](bugs/proof-version-2-before-the-gateways-format.md)
 - [Approvers of proof version 2 were not told that it stops older clients](bugs/proof-version-approval.md)
 - [A recovery changes the signers of a proof that no survivor holds (no fix exists)](bugs/proofs-after-a-recovery.md)
 - [Node 26 could not use a TLS proxy at an IP address](bugs/proxy-address-as-server-name.md)
 - [A proxy's JSON error counted as a node's answer](bugs/proxy-errors.md)
+- [Gateways acknowledged bids for a set that they reported as lost](bugs/receipts-for-a-lost-set.md)
+- [A recovery could change a proof that a survivor held](bugs/recovery-changed-a-proof-that-a-survivor-held.md)
+- [A recovery lost acknowledged enrolments, and revoked every trader, without a report](bugs/recovery-lost-enrolments.md)
+- [A recovery of the registry returned before it had the boards](bugs/recovery-returns-before-the-boards.md)
+- [One burst of unsigned bids stopped a market's intake](bugs/refused-positions-stop-intake.md)
+- [A repeated halt was acknowledged before it held](bugs/repeated-halt-was-acknowledged-early.md)
+- [Repeated lines timed out in the client's own queue](bugs/repeated-lines-timed-out-in-a-queue.md)
+- [A repeated `market retire` removed the market](bugs/repeated-retire-removed-the-market.md)
+- [A request's bids were reordered across sessions](bugs/request-order-across-sessions.md)
+- [A restore of the registry lost the approvals of an address change](bugs/restore-lost-address-approvals.md)
+- [A restore removed the mark of a discarded round](bugs/restore-removes-a-discards-mark.md)
+- [A restored pack was ignored, and then overwritten](bugs/restored-pack-was-ignored.md)
+- [Retired keypers that still ran supplied no lost proof](bugs/retired-keypers-supplied-no-lost-proof.md)
+- [A returning gateway denied a stored bid](bugs/returning-gateway-denied-a-stored-bid.md)
+- [A bid that a recovery has lost gets a second `received_at`](bugs/second-receipt-time-after-a-recovery.md)
+- [One reader's short deadline delayed everyone's auction bids](bugs/short-deadline-failed-a-shared-query.md)
+- [One silent peer delayed each auction record by 10 s](bugs/silent-source-of-auction-records.md)
+- [With a slow clock, `bid check` waited for a close that had passed](bugs/slow-clock-delayed-an-auctions-check.md)
+- [Clients refused an auction's bids from a stale state](bugs/stale-auction-state-refused-bids.md)
+- [A stale gateway hid the mark of an auction](bugs/stale-gateway-hid-an-auctions-mark.md)
+- [State that derived from a discarded set outlived the discard](bugs/state-outlives-a-discard.md)
+- [`store verify` skipped the pack indexes](bugs/store-verify-skipped-the-pack-indexes.md)
+- [`proof submit-anchors` could not submit the anchor of an auction](bugs/submit-anchors-refused-auctions.md)
+- [A stream refused timely lines because of other lines](bugs/timely-lines-were-refused.md)
+- [TypeScript's `checkAuctionBid` needed the default market](bugs/typescript-auction-check-needed-the-default-market.md)
+- [Each TypeScript call made its own query for an auction](bugs/typescript-auction-queries-not-shared.md)
+- [The TypeScript SDK proved an auction's bid absent from the wrong set](bugs/typescript-auction-receipt-taken-for-a-round.md)
+- [TypeScript's waits for auctions took the connections that bids need](bugs/typescript-auction-waits-blocked-bids.md)
+- [The TypeScript SDK crashed its process after a TLS connection ended](bugs/typescript-crash-after-tls-end.md)
+- [The TypeScript SDK dropped the label of an unwitnessed root](bugs/typescript-dropped-the-unwitnessed-label.md)
+- [The TypeScript SDK refused `HTTPS_PROXY=HOST:PORT`](bugs/typescript-proxy-without-scheme.md)
+- [With a slow clock, a new TypeScript client sealed for a close that had been postponed](bugs/typescript-slow-clock-sealed-for-an-old-close.md)
+- [The released rounds of an unfinished batch had no proofs](bugs/unfinished-batch-had-no-proofs.md)
+- [An unreadable archive file failed the queries of other rounds](bugs/unreadable-archive-file-failed-other-ranges.md)
+- [A wiped keyper stored a liar's copy of a board](bugs/unverified-board-copy.md)
+- [Waits for auctions exhausted the gateways' proxies](bugs/waiting-auctions-exhausted-proxies.md)
+- [A wiped gateway was ready before it had a vote](bugs/wiped-gateway-ready-before-its-vote.md)
 - [Oversized answers were buffered, and an old opener looked like a proxy](bugs/worker-responses.md)
 - [The tests did not run under the race detector](bugs/race-detector.md)
 - [Brief read errors erased witness files and hid old releases](bugs/read-errors-outside-the-replicas.md)
