@@ -12,6 +12,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -123,6 +124,18 @@ func TestVerifyFilesReportsEachDamagedSlot(t *testing.T) {
 		require.Len(t, damage, 1)
 		require.Equal(t, slotName, damage[0].File)
 	}
+}
+
+func TestVerifyFilesReportsADeletedSlot(t *testing.T) {
+	t.Parallel()
+	r := openTestReplica(t, vfs.NewMem())
+	for number := range byte(3) {
+		r.syncValue(t, 1+number, 100)
+	}
+	require.NoError(t, r.directory.FS.Remove(r.directory.Join(r.files.getSlotName(0))))
+	damage, err := datadir.VerifyFiles(r.directory, "values")
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "store verify does not notice a deleted slot", func(t require.TestingT) { require.NotEmpty(t, damage) })
 }
 
 func TestCompactedReplicaIsOneFileOfTheFormatWithoutSlots(t *testing.T) {

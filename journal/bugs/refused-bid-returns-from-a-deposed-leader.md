@@ -52,3 +52,6 @@ The scenarios' checker had excused that refusal, and now reports it.
 **Tests,** all in `recoverytest` and all of a client's answer. `TestRecoveryFromADeposedLeaderStoresNoRefusedBid`, `TestRecoveryFromANonVotingGatewayAfterManyElectionsStoresNoRefusedBid`,
 `TestRecoveryFromARemovedGatewayAfterManyElectionsStoresNoRefusedBid` and `TestRecoveryAfterAnUnreportedTermStoresNoRefusedBid` failed before their fixes. So did
 `TestBidIsRefusedAsTooLateOnlyOnceTheCloseIsConfirmed` and `TestRecoveryFromARestoredBackupAfterManyElectionsStoresNoRefusedBid`. With 13 elections the latter passed without the fix, so it holds 26.
+
+**Still open.** While the keyper minimum is lifted, only the registry's record names the terms, and it keeps the last 44. After more elections, a recovery from the deposed leader commits the refused bid in a marked round.
+A model-run tester showed that on separate processes. No fix was tried. `TestRecoveryAfterManyElectionsWithALiftedMinimumStoresNoRefusedBid` is an expected failure.

@@ -7,5 +7,6 @@ The nodes themselves noticed the damage and caught up, and a simultaneous restor
 The test that damages every file of a node stops it cleanly, which leaves no slot.
 
 **Fix.** The pattern includes the slots. A deleted slot is still not reported: the sync record describes files that only grow, and a start treats such a directory like any old copy.
+`quorum.TestVerifyFilesReportsADeletedSlot` is an expected failure.
 
 **Test.** `quorum.TestVerifyFilesReportsEachDamagedSlot` failed before.

@@ -21,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -105,13 +106,17 @@ type replacedBid struct {
 }
 
 // logReplacedBid cuts the leader's links to the other two voters. With isRegistryCutOff, those cannot reach the registry either.
-func logReplacedBid(t *testing.T, nonVotingCount int, isRegistryCutOff bool) *replacedBid {
+// It calls each of beforeBids once the trader is enrolled.
+func logReplacedBid(t *testing.T, nonVotingCount int, isRegistryCutOff bool, beforeBids ...func(*replacedBid)) *replacedBid {
 	ctx := devnettest.NewContext(t)
 	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{KeyperCount: 1, NonVotingGatewayCount: nonVotingCount, EpochDuration: time.Hour})
 	cluster.StartNodes()
 	r := &replacedBid{InProcessCluster: cluster, t: t, ctx: ctx}
 	r.connection, r.exchange = devnettest.Connect(t, cluster.Cluster)
 	require.NoError(t, r.exchange.EnrollTraders(ctx, client.Trader{Identity: getIdentity(cluster.TraderKey)}))
+	for _, prepare := range beforeBids {
+		prepare(r)
+	}
 	gateways := cluster.GetNodes(network.RoleGateway)
 	voters := gateways[:len(gateways)-nonVotingCount]
 	wait.Until(t, wait.NewCheck("a receipt from every gateway", func() bool {
@@ -190,6 +195,11 @@ func (r *replacedBid) holdElections(voters []*devnettest.InProcessNode) {
 }
 
 func (r *replacedBid) checkRecovery(survivor *devnettest.InProcessNode, wiped []*devnettest.InProcessNode) {
+	r.recoverFrom(survivor, wiped)
+	require.Equal(r.t, tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED, r.fetchVerdict(wiped[0], r.refused).GetRefusal().GetReason())
+}
+
+func (r *replacedBid) recoverFrom(survivor *devnettest.InProcessNode, wiped []*devnettest.InProcessNode) {
 	devnettest.StopNodes(wiped...)
 	for _, gateway := range wiped {
 		require.NoError(r.t, os.RemoveAll(gateway.Config.DataDirectory))
@@ -200,7 +210,6 @@ func (r *replacedBid) checkRecovery(survivor *devnettest.InProcessNode, wiped []
 		return devnettest.RunCommandInProcess(r.ctx, "", io.Discard, "admin", "recover", "--admin", survivor.AdminURL)
 	})
 	require.NotNil(r.t, r.fetchVerdict(wiped[0], r.acknowledged).GetReceipt())
-	require.Equal(r.t, tuvalov1.RefusalReason_REFUSAL_REASON_INCOMPLETE_ROUND_CLOSED, r.fetchVerdict(wiped[0], r.refused).GetRefusal().GetReason())
 }
 
 func TestRecoveryFromANonVotingGatewayAfterManyElectionsStoresNoRefusedBid(t *testing.T) {
@@ -266,6 +275,32 @@ func TestRecoveryFromARestoredBackupAfterManyElectionsStoresNoRefusedBid(t *test
 		registry.Start()
 	}
 	r.checkRecovery(r.deposed, r.otherVoters)
+}
+
+func TestRecoveryAfterManyElectionsWithALiftedMinimumStoresNoRefusedBid(t *testing.T) {
+	t.Parallel()
+	r := logReplacedBid(t, 0, false, func(r *replacedBid) {
+		_, err := r.connection.GetLatestRelease(r.ctx)
+		require.NoError(t, err)
+		devnettest.StopNodes(r.GetNodes(network.RoleKeyper)...)
+		devnettest.SetKeyperMinimum(t, r.Cluster, "lift")
+	})
+	r.deposed.Stop()
+	r.Links.Block(func(_, _ string) bool { return false })
+	wait.UntilEvery(t, devnettest.ScrapeInterval, func() error {
+		return devnettest.CheckMetricAtLeast(r.ctx, r.otherVoters[0].Node, "tuvalo_gateway_closed_round", float64(r.refused.Round))
+	})
+	r.requireRefusal(r.otherVoters[0])
+	for range 4 {
+		r.holdElections(r.otherVoters)
+	}
+	devnettest.StopNodes(r.otherVoters...)
+	r.GetNodes(network.RoleKeyper)[0].Start()
+	r.recoverFrom(r.deposed, r.otherVoters)
+	verdict := r.fetchVerdict(r.deposed, r.refused)
+	knownbug.ExpectFailure(t, "with the keyper minimum lifted, a refused bid returns after more elections than the registry's record names", func(t require.TestingT) {
+		require.Nil(t, verdict.GetReceipt())
+	})
 }
 
 // The other voters get their triggers from the keyper, and close the round in a term of which the registry hears nothing.

@@ -2,26 +2,16 @@ package recoverytest
 
 import (
 	"crypto/ed25519"
-	"net/http"
-	"strings"
 	"testing"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-func (r *run) fetchGatewayWarnings() string {
-	response, err := tuvalov1connect.NewNodeServiceClient(http.DefaultClient, r.gateways[0].URL).GetStatus(r.ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{}))
-	require.NoError(r, err)
-	return strings.Join(response.Msg.GetStatus().GetWarnings(), "\n")
-}
 
 func (r *run) enrollTraders(count int) (traders []client.Trader) {
 	for index := range count {
@@ -49,7 +39,7 @@ func TestRestoreKeepsAcknowledgedEnrolments(t *testing.T) {
 			require.NoError(t, err)
 			require.Subset(t, expected, append(earlier, later[1]))
 			require.Equal(t, expected, r.listTradersAfterRestore(restored, backup))
-			require.NotContains(t, r.fetchGatewayWarnings(), "the recovery at")
+			require.NotContains(t, devnettest.FetchWarnings(t, r.gateways[0]), "the recovery at")
 		})
 	}
 }
@@ -62,7 +52,7 @@ func TestRestoreReportsEnrolmentsWithoutACopy(t *testing.T) {
 	evicted, kept := r.enrollTraders(witness.MaxKeyperRevocationCount+1), r.enrollTraders(1)
 	traders := r.listTradersAfterRestore(restored, backup)
 	require.Subset(t, traders, kept)
-	require.Contains(t, r.fetchGatewayWarnings(), "may have lost acknowledged enrolments")
+	require.Contains(t, devnettest.FetchWarnings(t, r.gateways[0]), "may have lost acknowledged enrolments")
 	knownbug.ExpectFailure(t, "a restore of both groups keeps only the last 128 enrolments", func(t require.TestingT) {
 		require.Contains(t, traders, evicted[0])
 	})
@@ -79,7 +69,7 @@ func TestRestoreReportsThatItRevokesEveryTrader(t *testing.T) {
 	r.revokeBeyondKeyperLimit(revoked.Identity)
 	traders := r.listTradersAfterRestore(restored, backup)
 	require.NotContains(t, traders, revoked)
-	require.Contains(t, r.fetchGatewayWarnings(), "revoked every trader")
+	require.Contains(t, devnettest.FetchWarnings(t, r.gateways[0]), "revoked every trader")
 	knownbug.ExpectFailure(t, "a restore of both groups from before more than 128 revocations revokes every trader", func(t require.TestingT) {
 		require.Contains(t, traders, unrelated)
 	})
