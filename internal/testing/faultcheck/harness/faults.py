@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from . import disks
 from .cluster import Cluster
-from .commands import HarnessError
+from .commands import HarnessError, wait_until
 from .firewall import Link, list_links
 from .node import Node
 from .reservations import Reservations
@@ -209,6 +209,7 @@ def inject_fault(reservations: Reservations, generator: random.Random, actions: 
     ACTIONS[action](Fault(cluster, generator, nodes, generator.choice([duration for duration in DURATIONS if duration <= max_duration])))
     if action in DATA_LOSS_ACTIONS:
         reservations.watch_backfill(nodes)
-    if not reservations.allows_outages and not cluster.wait_ready(nodes, 40):
+    # A replacement may have removed one of the nodes meanwhile.
+    if not reservations.allows_outages and not wait_until(lambda: all(node.is_ready() or node.is_retired() for node in nodes), 40):
         cluster.log_fault("not_ready", nodes, problems=cluster.list_problems())
     reservations.release_nodes(nodes)
