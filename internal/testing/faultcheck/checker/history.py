@@ -200,9 +200,12 @@ class History:
         return None if indexes is None else bid["hash"] in indexes
 
     def may_be_lost(self, bid: Event, start: float, end: float) -> bool:
-        """Returns whether a majority was lost in that time, and the bid's round is marked or was not read at the end."""
-        key = get_round_key(bid)
-        return self.has_loss_between(bid["market"], start - 1, end) and (key in self.marked_at or key not in self.final_roots)
+        """Returns whether a majority was lost in that time, and the bid's set is marked or is a round that was not read at the end."""
+        if bid.get("auction"):
+            may_be_marked = bid["round"] in self.auctions[bid["market"], bid["auction"]].marked_rounds
+        else:
+            may_be_marked = get_round_key(bid) in self.marked_at or get_round_key(bid) not in self.final_roots
+        return may_be_marked and self.has_loss_between(bid["market"], start - 1, end)
 
     @cached_property
     def auctions(self) -> dict[tuple[str, str], Auction]:

@@ -68,8 +68,15 @@ def free_disk(node: Node) -> None:
     (node.mount_point / "filler").unlink(missing_ok=True)
 
 
+def sync_disk(node: Node) -> None:
+    """Keeps a later power loss from undoing the harness's own writes, or from emptying the files that it has restored."""
+    if node.mount_point.is_mount():
+        subprocess.run(["sync", "--file-system", node.mount_point], check=True)
+
+
 def wipe_data(node: Node) -> None:
     shutil.rmtree(node.data_directory)
+    sync_disk(node)
 
 
 def copy_data(node: Node, label: str) -> None:
@@ -82,6 +89,7 @@ def copy_data(node: Node, label: str) -> None:
 def restore_data(node: Node, label: str) -> None:
     wipe_data(node)
     shutil.copytree(node.directory / label, node.data_directory)
+    sync_disk(node)
 
 
 def damage_file(node: Node, generator: random.Random) -> str:
@@ -104,4 +112,5 @@ def damage_file(node: Node, generator: random.Random) -> str:
                 path.unlink()
     except (FileNotFoundError, IndexError):
         return "none, because the node has replaced the file"
+    sync_disk(node)
     return f"{kind} {path.relative_to(node.data_directory)} at {offset} of {len(content)}"

@@ -179,6 +179,9 @@ func (m *market) sweepAuctions(gateway network.Member, deadline time.Time) {
 	loads := slices.Clone(m.auctions)
 	m.mutex.Unlock()
 	for _, load := range loads {
+		if time.Now().After(deadline) {
+			return
+		}
 		for !m.readAuction(gateway, load) && time.Now().Before(deadline) {
 			time.Sleep(300 * time.Millisecond)
 		}
