@@ -159,6 +159,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [leader-confirms](leader-confirms.md) | One confirmation for all gateways, and the round trips of a receipt | |
 | [lost-majority](lost-majority.md) | Rebuilding a group, and incomplete rounds | In part: detecting a rollback, and which rounds are marked, by [generations](generations.md) |
 | [revocations-outside-the-gateways](revocations-outside-the-gateways.md) | Revocations that survive a recovery | |
+| [cost-of-synced-confirmations](cost-of-synced-confirmations.md) | What syncing before each confirmation costs at full size | |
 | [keyper-witness](keyper-witness.md) | Signed registers at the keypers, and no confirmation by a timeout | |
 
 ## Markets

@@ -89,7 +89,7 @@ The same load, alternating with 43d4bbc2, three runs of seven large rounds each.
 
 Of the 335 that remain, the kernel takes 166, the rest of the client's process 59, the keypers 46, the gateways' intake 37 and idle time 13.
 
-`peak` itself is in [performance.md](../docs/performance.md#one-machine). By the medians its open p99 is 56% of c8ecc101's, so the goal of half is missed, at about [the floor](#the-floor).
+In three alternating runs of `peak` on 32 Zen 3 cores, the open p99 was 292, 296 and 372 ms at f667698c, and 532, 468 and 594 at c8ecc101. The release p99 was 59, 74 and 94 against 37, 50 and 48. By the medians its open p99 is 56% of c8ecc101's, so the goal of half is missed, at about [the floor](#the-floor).
 Its receipt p99 is below c8ecc101's in the two quiet runs. An earlier series at 1412db80 met a busy host:
 
 | | Open p99 | Release p99 | Receipt p99 | CPU-seconds withheld |

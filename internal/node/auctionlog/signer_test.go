@@ -2,8 +2,8 @@ package auctionlog
 
 import (
 	"context"
-	"log/slog"
 	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 	"strings"
