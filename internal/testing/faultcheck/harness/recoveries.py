@@ -4,18 +4,21 @@ import random
 import time
 
 from . import disks
-from .cluster import Cluster
 from .commands import run_tuvalo
 from .faults import Fault
 from .firewall import list_links
+from .node import Node
 from .reservations import Reservations
 
 
-def recover_group(cluster: Cluster, group: str) -> None:
-    """Runs `admin recover` at a node that accepts it, unless the group recovers by itself."""
+def recover_group(reservations: Reservations, group: str, own_nodes: list[Node]) -> None:
+    """Runs `admin recover` at a node that accepts it, unless the group recovers by itself. The caller has reserved own_nodes."""
+    cluster = reservations.cluster
     members, deadline = cluster.list_members(group), time.monotonic() + 60
     while not cluster.wait_ready(members, 4):
-        if time.monotonic() > deadline:
+        if reservations.has_others(own_nodes):  # Their faults may rightly keep the recovery waiting.
+            deadline = time.monotonic() + 60
+        elif time.monotonic() > deadline:
             cluster.log_fault("stuck", members, cause="the recovery did not end", problems=cluster.list_problems())
             break
         for node in members:
@@ -46,7 +49,7 @@ def wipe_majority(reservations: Reservations, generator: random.Random) -> None:
             disks.wipe_data(node)
         time.sleep(generator.choice([0, 2]))
         cluster.start_nodes(members)
-        recover_group(cluster, group)
+        recover_group(reservations, group, members)
     reservations.release_nodes(members)
     time.sleep(generator.uniform(10, 25))
 
@@ -75,6 +78,6 @@ def restore_groups(reservations: Reservations, generator: random.Random) -> None
             cluster.start_nodes([node])
             time.sleep(generator.choice([0, 0, 0.3]))
         for group in groups:
-            recover_group(cluster, group)
+            recover_group(reservations, group, affected)
     reservations.release_nodes(affected)
     time.sleep(generator.uniform(10, 25))

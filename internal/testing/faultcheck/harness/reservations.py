@@ -47,6 +47,11 @@ class Reservations:
 
         return wait_until(try_reservation, timeout, 0.02)
 
+    def has_others(self, nodes: list[Node]) -> bool:
+        """Returns whether any node apart from nodes is reserved."""
+        with self.lock:
+            return not self.reserved.issubset(nodes)
+
     def release_nodes(self, nodes: list[Node]) -> None:
         with self.lock:
             self.reserved.difference_update(nodes)
