@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -50,26 +51,51 @@ func TestUnsyncedValueAnswersNoRepeatedWriteAndNoRead(t *testing.T) {
 	})
 }
 
+// startReleases syncs a release each second, with the registers as its attachment.
+func (n *testNetwork) startReleases(keyper *testKeyper) (stop func()) {
+	rounds, err := roundlog.Open(keyper.directory)
+	require.NoError(n.t, err)
+	rounds.SetAttachmentSource(keyper.store.GetAttachment)
+	return n.startTasks(func(ctx context.Context) error {
+		for round, ticks := network.Round(1), time.Tick(time.Second); ctx.Err() == nil; round++ {
+			<-ticks
+			if err := rounds.Put(roundlog.Record{Release: network.Release{Round: round}}); err != nil {
+				return err
+			}
+			if err := rounds.Sync(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func TestValueThatOnlyAReleaseHasSyncedSurvivesAPowerLoss(t *testing.T) {
+	runNetwork(t, 1, 1, func(n *testNetwork) {
+		keyper, writer := n.keypers[0], n.newMember()
+		stopReleases := n.startReleases(keyper)
+		keyper.setSyncDuration(slowSyncDuration)
+		for index := range 25 {
+			n.writeBits(writer, 1<<index, SyncedWithRelease)
+		}
+		logSyncCount := keyper.store.storage.logSyncCount.Load()
+		for index := range 10 {
+			n.writeBits(writer, 1<<(25+index), SyncedWithRelease)
+		}
+		require.Equal(n.t, logSyncCount, keyper.store.storage.logSyncCount.Load())
+		crashed := losePower(keyper.disk)
+		stopReleases()
+		n.restartKeypers(n.keypers, func(*faultfs.CrashFS) *faultfs.CrashFS { return crashed })
+		n.requireBits(1<<35 - 1)
+	})
+}
+
 func TestSlowDiskSharesTheSyncOfAReleaseWhileThereAreReleases(t *testing.T) {
 	runNetwork(t, 1, 1, func(n *testNetwork) {
 		const syncDuration = 50 * time.Millisecond
 		keyper, writer := n.keypers[0], n.newMember()
-		rounds, err := roundlog.Open(keyper.directory)
-		require.NoError(n.t, err)
-		rounds.SetAttachmentSource(keyper.store.GetAttachment)
+		stopReleases := n.startReleases(keyper)
 		keyper.setSyncDuration(syncDuration)
-		stopReleases := n.startTasks(func(ctx context.Context) error {
-			for round, ticks := network.Round(1), time.Tick(time.Second); ctx.Err() == nil; round++ {
-				<-ticks
-				if err := rounds.Put(roundlog.Record{Release: network.Release{Round: round}}); err != nil {
-					return err
-				}
-				if err := rounds.Sync(); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
 		var value uint64
 		measureWrite := func(durability Durability) time.Duration {
 			startedAt := time.Now()
