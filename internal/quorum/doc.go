@@ -19,4 +19,5 @@
 //
 // A keyper of wire level 4 has no registers. While it is connected it counts as a holder and as an empty answer, which
 // makes it one of the faulty keypers. So the rule takes effect as the keypers are upgraded, without a switch that a restore could undo.
+// A keyper below wire level 6 refuses a relayed entry, and counts as its holder in the same way (relay.go).
 package quorum

@@ -42,6 +42,8 @@ type testNetwork struct {
 	keypers []*testKeyper
 	// handlers has no entry for a keyper that is down, and nil for one of wire level 4.
 	handlers, members sync.Map
+	// wireLevels has the level of each keyper with registers that is below transport.WireLevel.
+	wireLevels sync.Map
 
 	mutex sync.Mutex
 	// committees ends with the serving one.
@@ -190,8 +192,10 @@ func (m testMesh) GetWireLevel(peer network.Identity) int {
 		return 0
 	} else if serve.(handler) == nil {
 		return 4
+	} else if level, isOlder := m.network.wireLevels.Load(peer); isOlder {
+		return level.(int)
 	}
-	return 5
+	return transport.WireLevel
 }
 
 func (m testMesh) Call(ctx context.Context, peer network.Identity, _ transport.Kind, request []byte) ([]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -25,7 +26,17 @@ func (r *Register[T]) RelayEntry(ctx context.Context, signed *peerpb.QuorumEntry
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, err)
 	}
-	return r.sendWrite(ctx, committee, &peerpb.QuorumRequest{Entry: signed}, nil, r.client.ConfirmWithMinimum)
+	return r.sendWrite(ctx, committee, &peerpb.QuorumRequest{Entry: signed}, nil, r.client.confirmRelay)
+}
+
+// confirmRelay is ConfirmWithMinimum, but counts a connected keyper that predates relays, and so refuses them, as a holder.
+func (c *Client) confirmRelay(ctx context.Context, committee *network.Roster, call keyperCall) error {
+	return c.ConfirmWithMinimum(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
+		if level := c.mesh.GetWireLevel(keyper); level > 0 && !transport.KindRelayPosition.IsKnownAt(level) {
+			return nil
+		}
+		return call(ctx, keyper)
+	})
 }
 
 func (c *Client) verifyEntry(e *entry) error {

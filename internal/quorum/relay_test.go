@@ -37,3 +37,18 @@ func TestKeyperStoresOnlyAGenuineEntryThatARegistryNodeRelays(t *testing.T) {
 		n.requireBits(1)
 	})
 }
+
+func TestConnectedKeyperThatPredatesRelaysCountsAsAHolder(t *testing.T) {
+	runNetwork(t, 4, 3, func(n *testNetwork) {
+		// No keyper knows relay as a registry node, so each refuses the entry as one of wire level 5 does.
+		relay := n.newMember()
+		signed, err := n.newMember().SignEntry(&bitSet{Value: 1})
+		require.NoError(n.t, err)
+		n.wireLevels.Store(network.GetIdentity(n.keypers[0].key), 5)
+		require.ErrorIs(n.t, relay.RelayEntry(n.t.Context(), signed), ErrNoQuorum)
+		n.wireLevels.Store(network.GetIdentity(n.keypers[1].key), 5)
+		require.NoError(n.t, relay.RelayEntry(n.t.Context(), signed))
+		n.disconnectKeypers(n.keypers[:1])
+		require.ErrorIs(n.t, relay.RelayEntry(n.t.Context(), signed), ErrNoQuorum)
+	})
+}

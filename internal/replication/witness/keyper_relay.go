@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -15,6 +16,19 @@ import (
 
 // relayDelay is how long one route to the keypers has before the next is tried too. It exceeds a round trip between any two regions.
 const relayDelay = 300 * time.Millisecond
+
+// olderRegistryDelay is how long the other routes have before a registry node that predates relays counts as a confirmation.
+const olderRegistryDelay = 700 * time.Millisecond
+
+// callRelay counts a registry node below wire level 6 as a confirmation, as package quorum counts an older keyper.
+// That node may be the only one that relays the releases, whose rounds must open during an upgrade too.
+func callRelay(ctx context.Context, mesh transport.Caller, registry network.Identity, signed *peerpb.QuorumEntry) (*response, error) {
+	answer, err := transport.NewCall[response](mesh, transport.KindRelayPosition, signed)(ctx, registry)
+	if errors.Is(err, transport.ErrUnsupportedKind) && wakeup.Sleep(ctx, olderRegistryDelay) {
+		return &response{}, nil
+	}
+	return answer, err
+}
 
 // confirmByAnyRoute returns nil once direct has succeeded, or a registry node has confirmed the record at the keypers.
 func (c *Client) confirmByAnyRoute(ctx context.Context, direct *keyperCall) (err error) {
@@ -27,7 +41,7 @@ func (c *Client) confirmByAnyRoute(ctx context.Context, direct *keyperCall) (err
 		if err != nil {
 			return nil, err
 		}
-		return transport.NewCall[response](c.runtime.Mesh, transport.KindRelayPosition, signed)(ctx, route)
+		return callRelay(ctx, c.runtime.Mesh, route, signed)
 	}) {
 		if result.Err == nil {
 			c.learnRecord(result.Value.GetRecord())
