@@ -4,15 +4,20 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -73,4 +78,40 @@ func TestOutageOfTheKeypersHoldsBackOnlyWhatTheyHaveNotConfirmed(t *testing.T) {
 
 	keyper.Start()
 	require.False(t, requireValue(callUntilAvailable(n, bids.GetBidRoot, later))(t).GetRoot().GetIsUnwitnessed())
+}
+
+func TestGatewayThatRestartsInAnOutageOfTheKeypersServesTheConfirmedProofs(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 1, time.Hour)
+	gateway := n.gateways[0]
+	proofs := tuvalov1connect.NewProofServiceClient(http.DefaultClient, gateway.URL)
+	request := &tuvalov1.GetProofsRequest{FirstRound: n.waitForLaterRoot().GetRound()}
+	expected := requireValue(callUntilAvailable(n, proofs.GetProofs, request))(t).GetProofs()[0]
+	// The announcement of the second close gives the registry the position that the keypers have confirmed for the first.
+	n.waitForLaterRoot()
+	n.waitForLaterRoot()
+	n.GetNodes(network.RoleKeyper)[0].Stop()
+	gateway.Stop()
+	gateway.Start()
+	require.True(t, proto.Equal(expected, requireValue(callUntilAvailable(n, proofs.GetProofs, request))(t).GetProofs()[0]))
+}
+
+func TestRoundIsWitnessedWhileTheKeypersFsyncsExceedTheCallTimeout(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 1, time.Hour)
+	keyper := n.GetNodes(network.RoleKeyper)[0]
+	keyper.Stop()
+	disk := requireValue(faultfs.NewFS(keyper.Config.DataDirectory))(t)
+	keyper.Environment.FS = disk
+	keyper.Start()
+	n.waitForLaterRoot()
+
+	disk.SetSyncDelay(quorum.CallTimeout + quorum.CallTimeout/4)
+	defer disk.SetSyncDelay(0)
+	waitForWarning := func(member *devnettest.InProcessNode, text string) {
+		wait.Until(t, wait.NewCheck(text, func() bool { return strings.Contains(strings.Join(n.fetchStatus(member).GetWarnings(), "\n"), text) }))
+	}
+	require.False(t, n.waitForLaterRoot().GetIsUnwitnessed())
+	waitForWarning(keyper, "an fsync of the registers has taken")
+	waitForWarning(n.gateways[0], "slow fsyncs")
 }

@@ -67,7 +67,7 @@ func (c *Client) addWarning(status *tuvalov1.NodeStatus) {
 		status.Warnings = append(status.Warnings, "the keyper minimum is lifted, so a restore of both the registry and the gateways can lose "+
 			`bids without a mark; once the keypers run, run "tuvalo admin keyper-minimum restore" at each registry node`)
 	} else if err := c.CheckMinimum(); err != nil {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("no receipt or change can be confirmed: %v; %s", err, MissingKeyperAdvice))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("no receipt or change can be confirmed: %v; %s%s", err, c.describeTimeouts(), MissingKeyperAdvice))
 	}
 }
 

@@ -22,11 +22,16 @@ func (r *Register[T]) RelayEntry(ctx context.Context, signed *peerpb.QuorumEntry
 	if Group(signed.GetGroup()) != r.config.Group || signed.GetName() != r.config.Name {
 		return fmt.Errorf("entry is for register %q of group %x, expected %q of %x", signed.GetName(), signed.GetGroup(), r.config.Name, r.config.Group)
 	}
+	return r.sendEntry(ctx, signed, r.client.confirmRelay)
+}
+
+// sendEntry is sendWrite to the serving committee, with durability SyncedWithRelease and without dependencies.
+func (r *Register[T]) sendEntry(ctx context.Context, signed *entry, confirm confirmFunc) error {
 	committee, err := r.client.GetServingCommittee()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, err)
 	}
-	return r.sendWrite(ctx, committee, &peerpb.QuorumRequest{Entry: signed}, nil, r.client.confirmRelay)
+	return r.sendWrite(ctx, committee, &peerpb.QuorumRequest{Entry: signed}, nil, confirm)
 }
 
 // confirmRelay is ConfirmWithMinimum, but counts a connected keyper that predates relays, and so refuses them, as a holder.

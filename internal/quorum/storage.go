@@ -42,6 +42,9 @@ type storage struct {
 	// it or an attachment of the round log has synced, and those for which a caller waits with durability Synced.
 	writtenCount, logSyncedCount, syncedCount, requestedCount uint64
 	policy                                                    syncPolicy
+	// syncStartedAt is the start of the log's running fsync, or zero.
+	syncStartedAt    time.Time
+	lastSyncDuration time.Duration
 }
 
 func parseEntry(payload []byte) (*entry, error) {
@@ -190,7 +193,14 @@ func (s *storage) getMinSpacing() time.Duration {
 func (s *storage) recordSyncDuration(startedAt time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.policy.recordDuration(time.Since(startedAt))
+	s.lastSyncDuration = time.Since(startedAt)
+	s.policy.recordDuration(s.lastSyncDuration)
+}
+
+func (s *storage) setSyncStart(startedAt time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.syncStartedAt = startedAt
 }
 
 func (s *storage) syncLog() error {
@@ -198,6 +208,8 @@ func (s *storage) syncLog() error {
 	if !s.log.HasUnsyncedRecords() {
 		return nil
 	}
+	s.setSyncStart(time.Now())
+	defer s.setSyncStart(time.Time{})
 	defer s.recordSyncDuration(time.Now())
 	defer s.logSyncCount.Add(1)
 	return s.log.Sync()

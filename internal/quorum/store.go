@@ -42,6 +42,7 @@ func OpenStore(runtime *node.Runtime, follower *registrysync.Follower) (*Store, 
 	promauto.With(runtime.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "tuvalo_register_fsyncs_total", Help: "The part of tuvalo_fsyncs_total with which a keyper has confirmed the other nodes' values.",
 	}, func() float64 { return float64(opened.logSyncCount.Load()) })
+	runtime.OnStatus(opened.addWarning)
 	runtime.Go("register writes", opened.run)
 	changes := follower.Subscribe()
 	runtime.Go("register refills", func(ctx context.Context) error { return s.runRefills(ctx, changes) })

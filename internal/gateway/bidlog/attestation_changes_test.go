@@ -2,6 +2,7 @@ package bidlog
 
 import (
 	"encoding/binary"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,6 +56,29 @@ func TestLateAttestationThatFollowsTheReadChangesNoProof(t *testing.T) {
 
 	changes.add(5, 1) // A new leader can propose it again.
 	require.False(t, log.MayHaveChangedProof(newReadProof(5, 1)))
+}
+
+func TestRelistingLeavesOnlyTheScannedChanges(t *testing.T) {
+	log := &Log{machine: &Machine{}}
+	log.machine.attestationChanges.markAllChanged()
+	relistChanges := func(version uint64, scanError error, commands ...[]byte) {
+		require.Equal(t, scanError, log.RelistAttestationChanges(version, func(visit func([]byte)) error {
+			for _, command := range commands {
+				visit(command)
+			}
+			return scanError
+		}))
+	}
+	attest := encodeAttestCommand([]RoundAttestation{{Round: 6}})
+	relistChanges(0, nil, attest)
+	relistChanges(1, io.EOF, attest)
+	relistChanges(1, nil, []byte{commandInsertAttestations}, attest)
+	require.True(t, log.MayHaveChangedProof(newReadProof(5, 0)))
+
+	relistChanges(1, nil, []byte{commandClose}, attest)
+	require.False(t, log.MayHaveChangedProof(newReadProof(5, 0)))
+	require.True(t, log.MayHaveChangedProof(newReadProof(6, 0)))
+	require.Equal(t, AttestationChanges{Version: 2, FirstRound: 6}, log.GetAttestationChanges())
 }
 
 func TestOnlyAttestationsOfTheGivenRoundsAreSelected(t *testing.T) {

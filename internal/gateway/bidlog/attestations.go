@@ -139,6 +139,10 @@ func (c *attestationChanges) markAllChanged() {
 func (c *attestationChanges) add(round network.Round, keypers ...network.KeyperIndex) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.addLocked(round, keypers...)
+}
+
+func (c *attestationChanges) addLocked(round network.Round, keypers ...network.KeyperIndex) {
 	if c.addedKeypers == nil {
 		c.addedKeypers = map[network.Round][]network.KeyperIndex{}
 	}
@@ -191,6 +195,34 @@ func (l *Log) ForgetAttestationChanges(version uint64) {
 	if changes.Version == version {
 		changes.FirstRound = 0
 	}
+}
+
+// RelistAttestationChanges replaces the changes of a load, which are unknown, with those of the commands that scan visits.
+// It does nothing if all changes are known, if the current version is not version, or if a command is an insertion.
+func (l *Log) RelistAttestationChanges(version uint64, scan func(visit func(command []byte)) error) error {
+	changes := &l.machine.attestationChanges
+	changes.mutex.Lock()
+	isApplicable := changes.Version == version && changes.forgottenVersion < changes.getUnlistedVersion()
+	changes.mutex.Unlock()
+	if !isApplicable {
+		return nil
+	}
+	var items []RoundAttestation
+	err := scan(func(command []byte) {
+		if isApplicable = isApplicable && command[0] != commandInsertAttestations; command[0] == commandAttest {
+			items = append(items, decodeAttestCommand(command[1:])...)
+		}
+	})
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	if err != nil || !isApplicable || changes.Version != version || len(items) > maxAdditionCount {
+		return err
+	}
+	changes.forgottenVersion, changes.FirstRound, changes.additions, changes.addedKeypers = version, 0, nil, nil
+	for _, item := range items {
+		changes.addLocked(item.Round, item.Attestation.Keyper)
+	}
+	return nil
 }
 
 // ReadAttestations returns the attestations of count rounds from first on, each round's in commit order.

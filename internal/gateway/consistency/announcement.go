@@ -24,7 +24,8 @@ const (
 	keyperRetryDelay = 100 * time.Millisecond
 )
 
-var errNotCopied = errors.New("the keypers have not confirmed this gateway's position in the bid log; start them, or repair their links to the gateways or the registry")
+var errNotCopied = errors.New("the keypers have not confirmed this gateway's position in the bid log; start them, " +
+	"repair their links to the gateways or the registry, or their disks if their status warns of slow fsyncs")
 
 // announcedState is what no restore of the gateways' disks can change undetected.
 type announcedState struct {
@@ -59,6 +60,8 @@ type announcer struct {
 	// Only a gateway with readers calls the keypers, whom all markets share.
 	setReadAt, proofReadAt time.Time
 	copyDue                wakeup.Broadcast
+	// fallbackDue is signalled when a call of the keypers has failed or has taken keyperTimeout.
+	fallbackDue chan struct{}
 }
 
 func (a *announcer) getAnnounced() announcedState {
@@ -74,6 +77,13 @@ func (a *announcer) findReaders() (hasSetReaders, hasProofReaders bool, requeste
 	return time.Since(a.setReadAt) < ReplicationTimeout, time.Since(a.proofReadAt) < ReplicationTimeout, a.requestedCopy.merge(a.copied)
 }
 
+func (a *announcer) readState() (position witness.Position, state announcedState) {
+	position = a.witness.ReadPosition(func() {
+		state = announcedState{a.log.GetProgress().ClosedThrough, a.log.GetAttestationChanges().Version}
+	})
+	return position, state
+}
+
 // run announces each close at once, so that its round normally does not wait.
 // Its calls overlap, because one can wait for a paused registry node.
 func (a *announcer) run(ctx context.Context) error {
@@ -82,10 +92,7 @@ func (a *announcer) run(ctx context.Context) error {
 	var awaited *pendingNotice
 	for wakeup.Sleep(ctx, announcementSpacing) {
 		progressed, attested, copyDue := a.log.WatchProgress(), a.log.WatchAttestations(), a.copyDue.GetChannel()
-		var next announcedState
-		position := a.witness.ReadPosition(func() {
-			next = announcedState{a.log.GetProgress().ClosedThrough, a.log.GetAttestationChanges().Version}
-		})
+		position, next := a.readState()
 		awaited = a.followNotices(awaited, &pendingNotice{position, next})
 		copyState := func(state announcedState, announce func(context.Context, witness.Position) error) {
 			a.raiseState(&a.requestedCopy, state)
@@ -144,6 +151,7 @@ func (a *announcer) copyState(ctx context.Context, state announcedState, announc
 		defer a.mutex.Unlock()
 		a.attemptedRound = max(a.attemptedRound, state.closedRound)
 		a.changed.Notify()
+		wakeup.Signal(a.fallbackDue)
 	}
 	defer time.AfterFunc(keyperTimeout, markAttempted).Stop()
 	ctx, cancel := context.WithTimeout(ctx, ReplicationTimeout)

@@ -49,7 +49,7 @@ func NewBarrier(follower *registrysync.Follower, group *replication.Group, log *
 		// A registry node's answer counts only if it knows no later roster, and it sends none to an obsolete generation.
 		RegistryState: &Freshness{source: "a registry majority", confirm: follower.SyncRoster},
 		LogState:      &Freshness{source: "the bid log's leader", confirm: log.WaitCurrent},
-		group:         group, log: log, witness: witnessClient, announcer: &announcer{log: log, witness: witnessClient},
+		group:         group, log: log, witness: witnessClient, announcer: &announcer{log: log, witness: witnessClient, fallbackDue: make(chan struct{}, 1)},
 	}
 }
 
@@ -57,6 +57,7 @@ func NewBarrier(follower *registrysync.Follower, group *replication.Group, log *
 // been added, because the barrier reports staleness only if no earlier problem names the cause.
 func (b *Barrier) Start(runtime *node.Runtime) {
 	runtime.Go("announcements", b.announcer.run)
+	runtime.Go("announcement fallbacks", b.announcer.runFallbacks)
 	runtime.Go("registry confirmations", b.RegistryState.run)
 	runtime.Go("log confirmations", b.LogState.run)
 	runtime.OnStatus(b.RegistryState.addProblem)

@@ -73,7 +73,7 @@ func selectSyncedFields(r *record) *record {
 // selectPositionFields returns the value for the register of the record.
 func selectPositionFields(r *record) *record {
 	position := proto.CloneOf(r)
-	position.Synced, position.TermStarts, position.KeyperClosedRound = nil, nil, 0
+	position.Synced, position.TermStarts, position.KeyperClosedRound, position.KeyperPosition = nil, nil, 0, nil
 	return position
 }
 
@@ -145,11 +145,14 @@ func (c *Client) waitForKeypers(ctx context.Context, call *keyperCall) error {
 }
 
 // recordKeyperConfirmation fails if the group may have gone on without confirmed, which the keypers hold.
-// The registry keeps its closed round, so that a gateway which starts during an outage of the keypers serves the earlier rounds.
+// The registry keeps its closed round and its entry, so that a gateway which starts during an outage of the keypers serves the earlier rounds and proofs.
 func (c *Client) recordKeyperConfirmation(confirmed Position) error {
 	err := confirmed.check(c.getRecord())
-	if err == nil {
-		c.learnRecord(&record{KeyperClosedRound: confirmed.record.GetClosedRound()})
+	if held := confirmed.record; err == nil {
+		c.learnRecord(&record{
+			Number: held.GetNumber(), GroupId: held.GetGroupId(),
+			KeyperClosedRound: held.GetClosedRound(), KeyperPosition: &peerpb.LogPosition{Term: held.GetTerm(), Index: held.GetIndex()},
+		})
 	}
 	return err
 }
@@ -157,6 +160,12 @@ func (c *Client) recordKeyperConfirmation(confirmed Position) error {
 // GetKeyperClosedRound returns the last round whose close the keypers are known to have confirmed, or 0.
 func (c *Client) GetKeyperClosedRound() network.Round {
 	return network.Round(c.getRecord().GetKeyperClosedRound())
+}
+
+// ScanUnconfirmedCommands visits at least each applied command after the last entry that the keypers are known to have confirmed.
+func (c *Client) ScanUnconfirmedCommands(ctx context.Context, visit func(command []byte)) error {
+	known := c.getRecord()
+	return c.group.ScanCommandsAfter(ctx, getGeneration(known), getKeyperPosition(known), visit)
 }
 
 // HasKeyperNotice reports whether the leader has said that the keypers hold position, and whether it still can.
@@ -170,6 +179,16 @@ func (c *Client) AnnounceToKeypers(ctx context.Context, position Position) error
 	c.learnRecord(position.record)
 	if err := c.confirmByAnyRoute(ctx, c.keyperPacer.requestCall()); err != nil {
 		return fmt.Errorf("confirm the bid log's position at the keypers: %w", err)
+	}
+	return c.recordKeyperConfirmation(position)
+}
+
+// AnnounceToSlowKeypers is AnnounceToKeypers for keypers whose fsyncs outlast its calls. It does not try through the registry.
+func (c *Client) AnnounceToSlowKeypers(ctx context.Context, position Position) error {
+	c.learnRecord(position.record)
+	err := c.positions.record.WriteToSlowKeypers(ctx, selectPositionFields(c.getRecord()))
+	if c.learnRecord(c.positions.record.Get()); err != nil {
+		return err
 	}
 	return c.recordKeyperConfirmation(position)
 }

@@ -75,6 +75,10 @@ func getCheckpoint(r *record) replication.Checkpoint {
 	return checkpoint
 }
 
+func getKeyperPosition(r *record) raftlog.Position {
+	return raftlog.Position{Term: r.GetKeyperPosition().GetTerm(), Index: r.GetKeyperPosition().GetIndex()}
+}
+
 func checkRecord(r *record) error {
 	if limit := maxNumber + uint64(time.Now().UnixMilli()); r.GetNumber() > limit {
 		return fmt.Errorf("generation number is %d, expected at most %d", r.GetNumber(), limit)
@@ -116,6 +120,9 @@ func mergeRecords(own, other *record) *record {
 	if getGeneration(older) == getGeneration(newer) {
 		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())
 		merged.MembershipVersion = max(own.GetMembershipVersion(), other.GetMembershipVersion())
+		if getKeyperPosition(older).Compare(getKeyperPosition(newer)) > 0 {
+			merged.KeyperPosition = older.GetKeyperPosition()
+		}
 		// Only a leader knows the voters, but any gateway reports entries, so the newer record may have inherited its voters from the earlier report.
 		later, earlier := newer, older
 		if len(newer.GetSynced()) == 0 || findHighestPosition(newer.GetSynced()).Compare(findHighestPosition(older.GetSynced())) < 0 {

@@ -62,8 +62,10 @@ type GenerationRecord struct {
 	KeyperClosedRound uint64 `protobuf:"varint,21,opt,name=keyper_closed_round,json=keyperClosedRound,proto3" json:"keyper_closed_round,omitempty"`
 	// The first and last key of each range of bid sets that any generation may have discarded. Many ranges are combined.
 	DiscardedRounds []uint64 `protobuf:"varint,22,rep,packed,name=discarded_rounds,json=discardedRounds,proto3" json:"discarded_rounds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last entry of this generation that the keypers have confirmed to any gateway.
+	KeyperPosition *LogPosition `protobuf:"bytes,23,opt,name=keyper_position,json=keyperPosition,proto3" json:"keyper_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -232,6 +234,13 @@ func (x *GenerationRecord) GetKeyperClosedRound() uint64 {
 func (x *GenerationRecord) GetDiscardedRounds() []uint64 {
 	if x != nil {
 		return x.DiscardedRounds
+	}
+	return nil
+}
+
+func (x *GenerationRecord) GetKeyperPosition() *LogPosition {
+	if x != nil {
+		return x.KeyperPosition
 	}
 	return nil
 }
@@ -988,7 +997,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x8b\a\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xd1\a\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -1014,7 +1023,8 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x12membership_version\x18\x13 \x01(\x04R\x11membershipVersion\x12#\n" +
 	"\rhas_consumers\x18\x14 \x01(\bR\fhasConsumers\x12.\n" +
 	"\x13keyper_closed_round\x18\x15 \x01(\x04R\x11keyperClosedRound\x12)\n" +
-	"\x10discarded_rounds\x18\x16 \x03(\x04R\x0fdiscardedRounds\x1aV\n" +
+	"\x10discarded_rounds\x18\x16 \x03(\x04R\x0fdiscardedRounds\x12D\n" +
+	"\x0fkeyper_position\x18\x17 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x0ekeyperPosition\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"h\n" +
@@ -1121,23 +1131,24 @@ var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
 	5,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
 	12, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
 	1,  // 2: tuvalo.peer.v1.GenerationRecord.term_starts:type_name -> tuvalo.peer.v1.TermStart
-	1,  // 3: tuvalo.peer.v1.TermStarts.starts:type_name -> tuvalo.peer.v1.TermStart
-	0,  // 4: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	0,  // 5: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	8,  // 6: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
-	8,  // 7: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
-	13, // 8: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	10, // 9: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
-	14, // 10: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	15, // 11: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	4,  // 12: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0,  // 13: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	7,  // 14: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 3: tuvalo.peer.v1.GenerationRecord.keyper_position:type_name -> tuvalo.peer.v1.LogPosition
+	1,  // 4: tuvalo.peer.v1.TermStarts.starts:type_name -> tuvalo.peer.v1.TermStart
+	0,  // 5: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	0,  // 6: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	8,  // 7: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
+	8,  // 8: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
+	13, // 9: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	10, // 10: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
+	14, // 11: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	15, // 12: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	4,  // 13: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 14: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	7,  // 15: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
