@@ -185,7 +185,8 @@ func (g *gateway) startClosing() {
 	closer := &cutoff.Closer{
 		Clock: g.clock, Log: g.log, Group: g.group, Follower: g.follower, Logger: g.runtime.Log,
 		FindServedThrough: g.releaser.FindServedThrough, BeforeClose: g.anchors.ObserveOpenRounds,
-		IsShedding: func() bool { return g.admitter.GetIntake().IsShedding },
+		FindReadableThrough: consistency.NewReadableRounds(g.barrier).FindLastRound,
+		IsShedding:          func() bool { return g.admitter.GetIntake().IsShedding },
 	}
 	triggers := g.follower.Subscribe()
 	g.runtime.Go("closing", func(ctx context.Context) error { return closer.Run(ctx, triggers) })

@@ -13,7 +13,7 @@ The stream now asks its market with `GetFirstUnopenedRound`, at every first star
 | Record every opening in the state | Exact, but a new format and a key for most rounds |
 | The stored ranges, and one number in memory for delays of up to four rounds | Chosen. In doubt it answers with the earlier round |
 
-Cost: after a gateway's restart or a delayed round, `latest` can begin up to five rounds early. A first start needs the market's gateways at this version, and no longer the default market's.
+Cost: after a gateway's restart or a delayed round, `latest` can begin up to four rounds before the last closed one. It also repeats the rounds that opened after the last close before an outage. A first start needs the market's gateways at this version, and no longer the default market's.
 A market that has never opened a round counts from the registry's erasure, so a stream that starts with a new market prints the empty rounds since then, and not the network's whole history.
 `round watch` needs no gateway, so it still begins with the latest release or the first round that is due after its start.
 

@@ -28,6 +28,8 @@ type Closer struct {
 	Logger   *slog.Logger
 	// FindServedThrough is that of the gateway's releasedriver.Releaser.
 	FindServedThrough func(network.Round) network.Round
+	// FindReadableThrough is FindLastRound of a consistency.ReadableRounds.
+	FindReadableThrough func(released network.Round) network.Round
 	// IsShedding reports whether the links limit the intake of bids.
 	IsShedding func() bool
 	// BeforeClose is called before each proposal.
@@ -104,5 +106,5 @@ func (c *Closer) findOpenedThrough() network.Round {
 	if erased := c.Follower.GetErasure().LastRound; c.FindServedThrough(erased) > erased {
 		known = max(known, erased)
 	}
-	return min(progress.ClosedThrough, c.FindServedThrough(known))
+	return c.FindReadableThrough(min(progress.ClosedThrough, c.FindServedThrough(known)))
 }

@@ -178,8 +178,9 @@ func TestStreamThatStartsInAnOutagePrintsTheOverdueRounds(t *testing.T) {
 	cluster, _ := startTwoMarkets(t)
 	released := cluster.Genesis.GetDueRound(time.Now()) + 1
 	requireSuccess(t, cluster, "round export %d --key exchange.key -o released.jsonl", released)
-	// The log records an opening with a later close, and only to within four rounds.
-	requireSuccess(t, cluster, "round open %d --market bonds --key exchange.key", released+8)
+	requireSuccess(t, cluster, "round open %d --market bonds --key exchange.key", released)
+	// The log records that opening with its next close. The stream must also start more than four rounds after it.
+	requireSuccess(t, cluster, "round open +3 --market bonds --key exchange.key")
 	for _, node := range cluster.GetNodes(network.Roles...) {
 		node.Kill()
 	}
@@ -203,7 +204,8 @@ func TestStreamThatStartsWhileOnlyTheGatewaysAreDownPrintsTheOverdueRounds(t *te
 	t.Parallel()
 	cluster, _ := startTwoMarkets(t)
 	opened := cluster.Genesis.GetDueRound(time.Now()) + 1
-	requireSuccess(t, cluster, "round open %d --key exchange.key", opened+8)
+	requireSuccess(t, cluster, "round open %d --key exchange.key", opened)
+	requireSuccess(t, cluster, "round open +1 --key exchange.key") // Its close records the earlier opening.
 	for _, gateway := range cluster.GetNodes(network.RoleGateway) {
 		gateway.Kill()
 	}
