@@ -23,6 +23,7 @@ import (
 type Sequence struct {
 	client    *Client
 	sessionID uint64
+	pathIDs   [2]uint32
 
 	mutex sync.Mutex
 	// rounds holds each round's unreleased *Position values, by ascending number.
@@ -34,11 +35,23 @@ func (c *Client) NewSequence(sessionID uint64) *Sequence {
 	return &Sequence{client: c, sessionID: sessionID, rounds: map[network.Round]*list.List{}}
 }
 
+// SetPathIDs makes the gateways also record the session under the IDs that have these as their high 32 bits, so that
+// FetchProgress finds it for a later session with one of them. They stand for the path of a journal. Call it before any other method.
+func (s *Sequence) SetPathIDs(pathID, resolvedPathID uint32) {
+	ownID := uint32(s.sessionID >> 32)
+	if pathID != ownID {
+		s.pathIDs[0] = pathID
+	}
+	if resolvedPathID != ownID && resolvedPathID != pathID {
+		s.pathIDs[1] = resolvedPathID
+	}
+}
+
 // SequenceProgress is what the gateways have stored of a Sequence, in the rounds that have not expired.
 type SequenceProgress struct {
 	// LastNumber is the highest number of a stored bid, or 0.
 	LastNumber uint64
-	// HasRelatedSession is set if another session of the trader, whose ID has the same high 32 bits, has stored a bid.
+	// HasRelatedSession is set if another session of the trader, which shares its ID's high 32 bits or a path ID with this one, has stored a bid.
 	HasRelatedSession bool
 }
 
@@ -47,9 +60,21 @@ func (s *Sequence) FetchProgress(ctx context.Context, trader ed25519.PrivateKey)
 	if err := checkKey(trader); err != nil {
 		return SequenceProgress{}, err
 	}
-	c, identity := s.client, network.GetIdentity(trader)
-	signature := network.Sign(trader, bid.ComputeSessionDigest(c.GetChain().MarketID, identity, s.sessionID))
-	request := &tuvalov1.LookupSessionRequest{Trader: identity[:], SessionId: s.sessionID, Signature: signature[:]}
+	progress, err := s.client.lookUpSession(ctx, trader, s.sessionID)
+	for _, pathID := range s.pathIDs {
+		if pathID != 0 && err == nil && !progress.HasRelatedSession {
+			var alias SequenceProgress
+			alias, err = s.client.lookUpSession(ctx, trader, uint64(pathID)<<32|uint64(uint32(s.sessionID)))
+			progress.HasRelatedSession = alias.HasRelatedSession
+		}
+	}
+	return progress, err
+}
+
+func (c *Client) lookUpSession(ctx context.Context, trader ed25519.PrivateKey, sessionID uint64) (SequenceProgress, error) {
+	identity := network.GetIdentity(trader)
+	signature := network.Sign(trader, bid.ComputeSessionDigest(c.GetChain().MarketID, identity, sessionID))
+	request := &tuvalov1.LookupSessionRequest{Trader: identity[:], SessionId: sessionID, Signature: signature[:]}
 	progress, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (SequenceProgress, error) {
 		response, err := gateway.sessions.LookupSession(ctx, connect.NewRequest(request))
 		if connect.CodeOf(err) == connect.CodeUnimplemented {
@@ -161,6 +186,7 @@ func encodePositions(items []*submission) []*tuvalov1.BidPosition {
 		positions[index] = &tuvalov1.BidPosition{}
 		if p := item.position; p != nil {
 			positions[index].SessionId, positions[index].Number = p.sequence.sessionID, p.number
+			positions[index].PathId, positions[index].ResolvedPathId = p.sequence.pathIDs[0], p.sequence.pathIDs[1]
 			if predecessor := p.findPredecessor(); predecessor != nil && predecessor.number < p.number {
 				positions[index].Predecessor = predecessor.number
 			}

@@ -25,6 +25,8 @@ The numbers are in buckets of 65,536 rounds, so expiry is one range deletion. A 
 A deleted directory has no session ID. So the high 32 bits of a new ID derive from the trader's key, the market or auction, and the absolute path, and the lookup says whether another such session has bids.
 The low bits stay random, so that two machines with one path never share an order. A host name in the derivation would have missed a container that lost its volume.
 
+The ID alone missed [a moved journal](bugs/moved-journal-deletion.md), so each bid now also names the journal's current path.
+
 My first plan recorded nothing until the check had passed. A line that timed out before it would then have been repeated behind its successors. Such a line is now journaled, answered as unknown,
 and the manifest keeps the number from before it, so that it cannot make an old backup look current.
 
@@ -33,7 +35,7 @@ and the manifest keeps the number from before it, so that it cannot make an old 
 - Data format 6 has one more command, and a state key for each journal and bucket. An earlier client refuses an upgraded journal as damaged.
 - A new journal needs a new path, for `bid_retention` after the old one's last round.
 - An earlier release's journal does not know its highest number, because a compaction dropped the bids without a client ID. So its first opening trusts it.
-- Not noticed: a backup older than that, a loss after the bids have expired, and the deletion of a journal with an earlier release's random ID.
+- Not noticed: a backup older than that, a loss after the bids have expired, and the deletion of a journal that has stored no new bid since a move or the upgrade.
 
 `bid stream --journal` stored 60,000 lines at 15,876, 16,300 and 16,152 a second before, and at 15,701, 16,251 and 16,983 after, in alternating runs.
 The client and a devnet with one gateway shared four cores of a busy machine.

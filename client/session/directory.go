@@ -57,12 +57,30 @@ func newSessionID() uint64 {
 	return binary.BigEndian.Uint64(id[:])
 }
 
-// newJournalID returns a session ID whose high 32 bits are those of every journal that the trader has created at path for the bids of chain.
+// newJournalID returns a session ID whose high 32 bits are the result of computePathID.
 func newJournalID(path string, chain *network.Chain, trader ed25519.PrivateKey) (uint64, error) {
 	absolute, err := filepath.Abs(path)
+	return uint64(computePathID(absolute, chain, trader))<<32 | newSessionID()&(1<<32-1), err
+}
+
+// computePathID returns the ID under which the gateways record every journal that the trader uses at the absolute path for the bids of chain.
+func computePathID(absolute string, chain *network.Chain, trader ed25519.PrivateKey) uint32 {
 	pathHash := computeShortHash([]byte(absolute))
 	hash := digest.New("tuvalo/session-path/v1").AddFixed(trader.Seed()).AddFixed(chain.MarketID[:]).AddFixed(pathHash[:]).Sum()
-	return 1<<63 | uint64(binary.BigEndian.Uint32(hash[:]))<<32 | newSessionID()&(1<<32-1), err
+	return 1<<31 | binary.BigEndian.Uint32(hash[:])
+}
+
+// findPathIDs returns the IDs of the existing path, with and without its symbolic links. A link may get another target, and a target another link.
+func findPathIDs(path string, chain *network.Chain, trader ed25519.PrivateKey) (pathID, resolvedPathID uint32, _ error) {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return 0, 0, err
+	}
+	resolved, err := filepath.EvalSymlinks(absolute)
+	if err != nil {
+		resolved = absolute // A relative path also works below a directory that the process may not search.
+	}
+	return computePathID(absolute, chain, trader), computePathID(resolved, chain, trader), nil
 }
 
 // A sealed bid is readable once its round key is public, and a payload's hash can be searched. So each commit is encrypted

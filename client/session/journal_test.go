@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -27,6 +28,11 @@ func (s *Session) SaveUnsentBid(t *testing.T, clientID string, round network.Rou
 		number: s.index.takeNumber(), round: round, key: computeKey(clientID), payloadHash: computeShortHash(nil), bidID: sealed.ID, sealed: sealed.Bytes(),
 	})())
 	return sealed.ID
+}
+
+// SaveEarlierManifest gives an empty journal the manifest of an earlier release, which has only the random sessionID.
+func (s *Session) SaveEarlierManifest(t *testing.T, sessionID uint64) {
+	require.NoError(t, s.journal.directory.WriteFile(manifestName, binary.BigEndian.AppendUint64(nil, sessionID)))
 }
 
 // CompactJournal compacts the journal as if the rounds up to through were past.

@@ -149,7 +149,7 @@ func Open(connection *client.Client, trader ed25519.PrivateKey, options Options)
 		lookups: semaphore.NewWeighted(maxActiveLookups), pendingSlots: make(chan struct{}, MaxPendingBids),
 		submitting: semaphore.NewWeighted(1), placements: make(chan *placement, MaxPendingBids),
 	}
-	sessionID := newSessionID()
+	s.sequence = connection.NewSequence(newSessionID())
 	if path := options.JournalDirectory; path != "" {
 		chain := connection.GetChain()
 		if s.auction != nil {
@@ -159,9 +159,14 @@ func Open(connection *client.Client, trader ed25519.PrivateKey, options Options)
 		if s.journal, s.closeJournal, err = startJournal(path, chain, s.trader, s.index); err != nil {
 			return nil, fmt.Errorf("open journal %s: %w", path, err)
 		}
-		sessionID = s.journal.sessionID
+		pathID, resolvedPathID, err := findPathIDs(path, chain, s.trader)
+		if err != nil {
+			return nil, fmt.Errorf("open journal %s: %w", path, errors.Join(err, s.closeJournal()))
+		}
+		s.sequence = connection.NewSequence(s.journal.sessionID)
+		s.sequence.SetPathIDs(pathID, resolvedPathID)
 	}
-	s.sequence, s.stopPlacing = connection.NewSequence(sessionID), sync.OnceFunc(func() { close(s.placements) })
+	s.stopPlacing = sync.OnceFunc(func() { close(s.placements) })
 	rounds := roundResolver{client: connection, lastNextRound: s.index.lastNextRound}
 	s.bids.Go(func() { s.placeBids(rounds) })
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())

@@ -30,6 +30,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client/session"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -72,6 +73,13 @@ func (r *trader) openSession(connection *client.Client) *session.Session {
 	return opened
 }
 
+func (r *trader) submitInNewSession(clientID string) error {
+	opened := r.openSession(r.Client)
+	_, err := opened.Submit(r.ctx, session.Bid{ClientID: clientID, Round: session.SelectRound(r.distantRound)}).Wait()
+	require.NoError(r.t, opened.Close())
+	return err
+}
+
 func (r *trader) buildArguments(arguments ...string) []string {
 	return append(arguments, "--network", r.cluster.Join(devnet.NetworkFileName), "--key", r.keyPath, "--timeout", devnettest.Timeout.String())
 }
@@ -99,6 +107,9 @@ func TestSession(t *testing.T) {
 		{"SendsAJournaledBidOnlyInOrderAndBeforeItsCutoff", 1000, testUnsentBids},
 		{"MakesNoSecondBidForAnEvictedClientID", 1000, testEvictedClientIDs},
 		{"MakesNoSecondBidAfterARestoreOrADeletion", 1000, testOutdatedJournal},
+		{"NoticesADeletionAtEveryPathOfItsJournal", 1000, testJournalPaths},
+		{"NoticesTheDeletionOfAnEarlierReleasesJournal", 1000, testDeletionOfEarlierJournal},
+		{"NoticesADeletionAfterOnlyRepeatedBids", 1000, testDeletionAfterOnlyRepeatedBids},
 		{"GivesEachBidItsOwnTimeout", 1000, testOwnTimeouts},
 		{"FollowsARaisedCutoffMargin", 1000, testRaisedMargin},
 		{"LetsASlowSealDelayOnlyItsOwnRound", 1000, testSlowSeal},
@@ -193,16 +204,10 @@ func testUnsentBids(t *testing.T, r *trader) {
 }
 
 func testOutdatedJournal(t *testing.T, r *trader) {
-	submitBid := func(ctx context.Context, clientID string) error {
-		opened := r.openSession(r.Client)
-		_, err := opened.Submit(ctx, session.Bid{ClientID: clientID, Round: session.SelectRound(r.distantRound)}).Wait()
-		require.NoError(t, opened.Close())
-		return err
-	}
 	backup := t.TempDir()
-	require.NoError(t, submitBid(r.ctx, "first"))
+	require.NoError(t, r.submitInNewSession("first"))
 	require.NoError(t, os.CopyFS(backup, os.DirFS(r.journalDirectory)))
-	require.NoError(t, submitBid(r.ctx, "second"))
+	require.NoError(t, r.submitInNewSession("second"))
 	for _, source := range []string{backup, t.TempDir()} {
 		require.NoError(t, errors.Join(os.RemoveAll(r.journalDirectory), os.CopyFS(r.journalDirectory, os.DirFS(source))))
 		// A bid that is journaled before any gateway has answered must not hide the loss.
@@ -215,12 +220,63 @@ func testOutdatedJournal(t *testing.T, r *trader) {
 		require.ErrorAs(t, err, &unknown)
 		require.NoError(t, unchecked.Close())
 		for _, clientID := range []string{"second", "third"} {
-			require.ErrorIs(t, submitBid(r.ctx, clientID), session.ErrJournalFailed)
+			require.ErrorIs(t, r.submitInNewSession(clientID), session.ErrJournalFailed)
 		}
 	}
 	require.Len(t, r.listBidIDs(), 2)
 	r.journalDirectory = t.TempDir()
-	require.NoError(t, submitBid(r.ctx, "first"), "another path starts a new journal")
+	require.NoError(t, r.submitInNewSession("first"), "another path starts a new journal")
+}
+
+func testJournalPaths(t *testing.T, r *trader) {
+	root := t.TempDir()
+	submitAt := func(name, clientID string) error {
+		r.journalDirectory = filepath.Join(root, name)
+		return r.submitInNewSession(clientID)
+	}
+	setLink := func(name, target string) {
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(root, name)), os.MkdirAll(filepath.Join(root, target), 0o700), os.Symlink(target, filepath.Join(root, name))))
+	}
+	require.NoError(t, submitAt("created", "first"))
+	setLink("link", "target")
+	require.NoError(t, os.Rename(filepath.Join(root, "created"), filepath.Join(root, "target/moved")))
+	for _, clientID := range []string{"first", "second", "third"} {
+		require.NoError(t, submitAt("link/moved", clientID))
+	}
+	requireRefusal := func(name string) {
+		require.NoError(t, os.RemoveAll(filepath.Join(root, name)))
+		require.ErrorIs(t, submitAt(name, "second"), session.ErrJournalFailed, name)
+	}
+	setLink("other-link", "target")
+	for _, name := range []string{"link/moved", "target/moved", "other-link/moved", "created"} {
+		requireRefusal(name)
+	}
+	setLink("link", "other-target")
+	requireRefusal("link/moved")
+	require.Len(t, r.listBidIDs(), 3)
+}
+
+func testDeletionOfEarlierJournal(t *testing.T, r *trader) {
+	earlier := r.openSession(r.Client)
+	earlier.SaveEarlierManifest(t, 0x1234_5678_9abc_def0)
+	require.NoError(t, earlier.Close())
+	require.NoError(t, r.submitInNewSession("first"))
+	require.NoError(t, os.RemoveAll(r.journalDirectory))
+	require.ErrorIs(t, r.submitInNewSession("first"), session.ErrJournalFailed)
+}
+
+// The gateways learn a path only from a bid that they store. A repeated line stores none.
+func testDeletionAfterOnlyRepeatedBids(t *testing.T, r *trader) {
+	require.NoError(t, r.submitInNewSession("first"))
+	moved := filepath.Join(t.TempDir(), "moved")
+	require.NoError(t, os.Rename(r.journalDirectory, moved))
+	r.journalDirectory = moved
+	require.NoError(t, r.submitInNewSession("first"))
+	require.NoError(t, os.RemoveAll(moved))
+	err := r.submitInNewSession("first")
+	knownbug.ExpectFailure(t, "the deletion of a journal is not noticed at a path at which it has stored no new bid", func(t require.TestingT) {
+		require.ErrorIs(t, err, session.ErrJournalFailed)
+	})
 }
 
 func testOwnTimeouts(t *testing.T, r *trader) {

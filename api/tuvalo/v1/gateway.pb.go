@@ -278,9 +278,13 @@ type BidPosition struct {
 	// The stored bids' numbers ascend in the round's order. 0 leaves the bid unordered.
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// The highest lower number whose bid still awaits its verdict, or 0. The bid waits until that one is stored or refused.
-	Predecessor   uint64 `protobuf:"varint,3,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Predecessor uint64 `protobuf:"varint,3,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// Unless one is 0, the gateways also record the number for the ID that has it as its high 32 bits, and the low 32 bits of `session_id`.
+	// They stand for the path of a journal, as given and without symbolic links. See SessionService.
+	PathId         uint32 `protobuf:"fixed32,4,opt,name=path_id,json=pathId,proto3" json:"path_id,omitempty"`
+	ResolvedPathId uint32 `protobuf:"fixed32,5,opt,name=resolved_path_id,json=resolvedPathId,proto3" json:"resolved_path_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BidPosition) Reset() {
@@ -330,6 +334,20 @@ func (x *BidPosition) GetNumber() uint64 {
 func (x *BidPosition) GetPredecessor() uint64 {
 	if x != nil {
 		return x.Predecessor
+	}
+	return 0
+}
+
+func (x *BidPosition) GetPathId() uint32 {
+	if x != nil {
+		return x.PathId
+	}
+	return 0
+}
+
+func (x *BidPosition) GetResolvedPathId() uint32 {
+	if x != nil {
+		return x.ResolvedPathId
 	}
 	return 0
 }
@@ -3215,12 +3233,14 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x04bids\x18\x01 \x03(\fR\x04bids\x120\n" +
 	"\x14accept_receipt_paths\x18\x02 \x01(\bR\x12acceptReceiptPaths\x124\n" +
 	"\tpositions\x18d \x03(\v2\x16.tuvalo.v1.BidPositionR\tpositions\x12/\n" +
-	"\x13include_received_at\x18\x96\x01 \x01(\bR\x11includeReceivedAt\"f\n" +
+	"\x13include_received_at\x18\x96\x01 \x01(\bR\x11includeReceivedAt\"\xa9\x01\n" +
 	"\vBidPosition\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
-	"\vpredecessor\x18\x03 \x01(\x04R\vpredecessor\"\xd1\x01\n" +
+	"\vpredecessor\x18\x03 \x01(\x04R\vpredecessor\x12\x17\n" +
+	"\apath_id\x18\x04 \x01(\aR\x06pathId\x12(\n" +
+	"\x10resolved_path_id\x18\x05 \x01(\aR\x0eresolvedPathId\"\xd1\x01\n" +
 	"\x12SubmitBidsResponse\x12.\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x12.tuvalo.v1.VerdictR\bverdicts\x12+\n" +
 	"\x11incomplete_rounds\x18( \x03(\x04R\x10incompleteRounds\x12\x1d\n" +

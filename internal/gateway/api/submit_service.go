@@ -117,6 +117,7 @@ func readPositions(request *tuvalov1.SubmitBidsRequest) (positions []bidlog.Posi
 	}
 	for index, message := range request.GetPositions() {
 		position := bidlog.Position{SessionID: message.GetSessionId(), Number: message.GetNumber(), Predecessor: message.GetPredecessor()}
+		position.PathIDs = [...]uint32{message.GetPathId(), message.GetResolvedPathId()}
 		if position.Predecessor > 0 && position.Predecessor >= position.Number {
 			return nil, newArgumentError("position %d has predecessor %d, expected less than its number %d", index, position.Predecessor, position.Number)
 		}

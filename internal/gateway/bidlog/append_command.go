@@ -20,8 +20,8 @@ const (
 )
 
 // encodeAppend returns the command for submissions, and its suffix that is the body of a commandAppend.
-func encodeAppend(submissions []*Submission) (command, body []byte) {
-	header := encodeAppendHeader(submissions)
+func encodeAppend(submissions []*Submission, recordsHistory bool) (command, body []byte) {
+	header := encodeAppendHeader(submissions, recordsHistory)
 	size, sequence := len(header)+8, uint64(math.MaxUint64)
 	for _, submission := range submissions {
 		size, sequence = size+appendPrefixSize+len(submission.Sealed.Bytes()), min(sequence, submission.absence.sequence)
@@ -73,8 +73,8 @@ type ownAppend struct {
 }
 
 // encodeCommand returns the command for submissions, whose bids it remembers until the call of forget.
-func (o *ownAppends) encodeCommand(submissions []*Submission) (command []byte, forget func()) {
-	command, body := encodeAppend(submissions)
+func (o *ownAppends) encodeCommand(submissions []*Submission, recordsHistory bool) (command []byte, forget func()) {
+	command, body := encodeAppend(submissions, recordsHistory)
 	own := &ownAppend{body: body, items: make([]appendItem, len(submissions))}
 	rest := own.body[8:]
 	for i, submission := range submissions {

@@ -28,7 +28,7 @@ func TestProposerReusesItsParsedBidsAndAgreesWithOtherReplicas(t *testing.T) {
 	}
 
 	submissions := []*Submission{createSubmission(7), createSubmission(8)}
-	command, forget := proposer.encodeCommand(submissions)
+	command, forget := proposer.encodeCommand(submissions, false)
 	require.Same(t, submissions[1].Sealed, decodeAtBoth(command)[1].sealed)
 
 	similar := slices.Clone(command)
@@ -39,6 +39,6 @@ func TestProposerReusesItsParsedBidsAndAgreesWithOtherReplicas(t *testing.T) {
 	require.Empty(t, proposer.pending)
 	require.Len(t, decodeAtBoth(command), 2, "a proposal can commit after it has failed")
 
-	command, _ = proposer.encodeCommand([]*Submission{createSubmission(7), createSubmission(1<<64 - 1)})
+	command, _ = proposer.encodeCommand([]*Submission{createSubmission(7), createSubmission(1<<64 - 1)}, false)
 	require.Empty(t, decodeAtBoth(command))
 }

@@ -17,14 +17,17 @@ import (
 // The keys are grouped by buckets of rounds, so that one deletion expires a bucket and a lookup seeks once in each:
 //
 //	'U' bucket trader session ID  the highest stored number in the bucket's rounds
+//
+// A session has such a key for its own ID, and for each of its Position.PathIDs.
 const (
-	// commandAppendRecorded is a commandAppendOrdered that also writes those keys.
+	// commandAppendRecorded is a count (4) of pathItem, those items, and the body of a commandAppendOrdered. It also writes those keys.
 	commandAppendRecorded byte = 81
 	prefixSessionHistory  byte = 'U'
 
 	sessionBucketBits = 16
 	// minRecordedSessionID excludes the sessions without a journal.
 	minRecordedSessionID = 1 << 48
+	lowBits              = 1<<32 - 1
 )
 
 // SessionHistoryFormat is the first format of the group that has commandAppendRecorded.
@@ -35,7 +38,32 @@ func makeSessionHistoryKey(bucket network.Round, trader network.Identity, sessio
 }
 
 func (m *Machine) applyRecordedAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
-	return m.appendOrderedBids(batch, body, true)
+	paths, body := cutCountedItems[pathItem](body)
+	return m.appendOrderedBids(batch, body, true, paths)
+}
+
+type pathItem struct {
+	BidIndex uint32
+	PathIDs  [2]uint32
+}
+
+func listPathItems(submissions []*Submission) (items []pathItem) {
+	for i, submission := range submissions {
+		if pathIDs := submission.Position.PathIDs; pathIDs != [2]uint32{} {
+			items = append(items, pathItem{uint32(i), pathIDs})
+		}
+	}
+	return items
+}
+
+func recordSessionNumbers(batch *pebble.Batch, last *lastNumber) error {
+	err := recordSessionNumber(batch, last.session, last.number)
+	for _, pathID := range last.pathIDs {
+		alias := last.session
+		alias.SessionID = uint64(pathID)<<32 | alias.SessionID&lowBits // With a pathID of 0 it is below minRecordedSessionID.
+		err = errors.Join(err, recordSessionNumber(batch, alias, last.number))
+	}
+	return err
 }
 
 func recordSessionNumber(batch *pebble.Batch, session SessionKey, number uint64) error {
@@ -64,7 +92,6 @@ func (l *Log) LookupSession(ctx context.Context, trader network.Identity, sessio
 	if err := l.WaitCurrent(ctx); err != nil {
 		return 0, false, err
 	}
-	const lowBits = 1<<32 - 1
 	err := l.group.View(func(state pebble.Reader) error {
 		for bucket := network.Round(0); ; bucket++ {
 			var isFound bool

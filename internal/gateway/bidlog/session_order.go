@@ -33,6 +33,8 @@ type Position struct {
 	SessionID, Number uint64
 	// Predecessor is the number of the bid that has to be stored first, or 0.
 	Predecessor uint64
+	// Each of PathIDs that is not 0 replaces the high 32 bits of SessionID in one more key of the session's history.
+	PathIDs [2]uint32
 }
 
 // SessionKey names the bids of one session in one round, or in the set whose key Round is.
@@ -63,23 +65,27 @@ func (l *Log) ReadLastNumbers(keys []SessionKey) ([]uint64, error) {
 }
 
 type positionItem struct {
-	BidIndex uint32
-	Position
+	BidIndex                       uint32
+	SessionID, Number, Predecessor uint64
 }
 
 // encodeAppendHeader returns what precedes the body of a commandAppend in the command for submissions.
-func encodeAppendHeader(submissions []*Submission) []byte {
+func encodeAppendHeader(submissions []*Submission, recordsHistory bool) []byte {
 	var items []positionItem
 	for i, submission := range submissions {
-		if submission.Position.Number > 0 {
-			items = append(items, positionItem{uint32(i), submission.Position})
+		if position := submission.Position; position.Number > 0 {
+			items = append(items, positionItem{uint32(i), position.SessionID, position.Number, position.Predecessor})
 		}
 	}
 	times := listTimeItems(submissions)
 	if len(items) == 0 && len(times) == 0 {
 		return []byte{commandAppend}
 	}
-	return appendCountedItems(appendCountedItems([]byte{commandAppendOrdered}, items), times)
+	header := []byte{commandAppendOrdered}
+	if recordsHistory {
+		header = appendCountedItems([]byte{commandAppendRecorded}, listPathItems(submissions))
+	}
+	return appendCountedItems(appendCountedItems(header, items), times)
 }
 
 func appendCountedItems[T any](header []byte, items []T) []byte {
@@ -97,15 +103,21 @@ func cutCountedItems[T any](body []byte) (items []T, rest []byte) {
 }
 
 func (m *Machine) applyOrderedAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
-	return m.appendOrderedBids(batch, body, false)
+	return m.appendOrderedBids(batch, body, false, nil)
 }
 
-func (m *Machine) appendOrderedBids(batch *pebble.Batch, body []byte, recordsHistory bool) ([]byte, error) {
+func (m *Machine) appendOrderedBids(batch *pebble.Batch, body []byte, recordsHistory bool, paths []pathItem) ([]byte, error) {
 	items, body := cutCountedItems[positionItem](body)
 	times, body := cutCountedItems[timeItem](body)
 	order := sessionOrder{positions: make(map[int]Position, len(items)), lastNumbers: map[SessionKey]*lastNumber{}, recordsHistory: recordsHistory}
 	for _, item := range items {
-		order.positions[int(item.BidIndex)] = item.Position
+		order.positions[int(item.BidIndex)] = Position{SessionID: item.SessionID, Number: item.Number, Predecessor: item.Predecessor}
+	}
+	for _, item := range paths {
+		if position, isOrdered := order.positions[int(item.BidIndex)]; isOrdered {
+			position.PathIDs = item.PathIDs
+			order.positions[int(item.BidIndex)] = position
+		}
 	}
 	return m.appendBids(batch, body, &order, times)
 }
@@ -125,6 +137,8 @@ type lastNumber struct {
 	key       []byte
 	number    uint64
 	isChanged bool
+	// pathIDs are those of the bid with number.
+	pathIDs [2]uint32
 	// isRoundFull spares each successor of a bid with VerdictRoundFull a repetition that would get the same verdict.
 	isRoundFull bool
 }
@@ -158,7 +172,7 @@ func (o *sessionOrder) recordVerdict(index int, last *lastNumber, verdict Verdic
 	} else if last.isRoundFull = verdict == VerdictRoundFull; verdict != VerdictStored {
 		return
 	}
-	if last.number = o.positions[index].Number; !last.isChanged {
+	if last.number, last.pathIDs = o.positions[index].Number, o.positions[index].PathIDs; !last.isChanged {
 		last.isChanged, o.changed = true, append(o.changed, last)
 	}
 }
@@ -167,7 +181,7 @@ func (o *sessionOrder) saveNumbers(batch *pebble.Batch) (err error) {
 	for _, last := range o.changed {
 		err = errors.Join(err, batch.Set(last.key, statekv.AppendUint64(nil, last.number), nil))
 		if o.recordsHistory {
-			err = errors.Join(err, recordSessionNumber(batch, last.session, last.number))
+			err = errors.Join(err, recordSessionNumbers(batch, last))
 		}
 	}
 	return err

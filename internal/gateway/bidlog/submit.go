@@ -105,11 +105,8 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 			submission.ReceivedAt = submission.ArrivedAt
 		}
 	}
-	command, forget := l.machine.ownAppends.encodeCommand(proposed)
+	command, forget := l.machine.ownAppends.encodeCommand(proposed, l.group.GetActiveFormat() >= SessionHistoryFormat)
 	defer forget()
-	if command[0] == commandAppendOrdered && l.group.GetActiveFormat() >= SessionHistoryFormat {
-		command[0] = commandAppendRecorded
-	}
 	// The wait for a leader can outlast a recovery.
 	result, err := l.group.Propose(replication.WithProposalCheck(ctx, func(context.Context) error {
 		loadCount := l.GetLoadCount()
