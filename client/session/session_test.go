@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -463,10 +464,24 @@ func testFollow(t *testing.T, r *trader) {
 }
 
 // testKills kills "bid stream" once for each gateway, and then that gateway under the next stream. Each stream gets all lines again.
+// On starved cores a gateway sheds bids. Only after that may a line be rate_limited, or overtaken if a kill has lost that refusal.
 func testKills(t *testing.T, r *trader) {
 	const linesPerStep = 150
 	gateways := r.cluster.GetNodes(network.RoleGateway)
-	var answeredIDs []bid.ID
+	type answer struct {
+		ClientID string `json:"client_id"`
+		BidID    bid.ID `json:"bid_id"`
+		Reason   string `json:"reason"`
+	}
+	var answers []answer
+	var storedIDs []bid.ID
+	hasShed, shedPattern := false, regexp.MustCompile(`"overloaded"} [1-9]`)
+	findShedding := func(running ...*devnet.Node) bool {
+		hasShed = hasShed || slices.ContainsFunc(running, func(gateway *devnet.Node) bool {
+			return shedPattern.MatchString(devnettest.RequireMetricsPage(t, gateway))
+		})
+		return hasShed
+	}
 	for run := range len(gateways) + 1 {
 		command := devnettest.NewCommand(r.ctx, r.buildArguments("bid", "stream", "--keep-sealed", "--journal", r.journalDirectory)...)
 		command.Stderr = t.Output()
@@ -481,24 +496,36 @@ func testKills(t *testing.T, r *trader) {
 			writeLine(index)
 		}
 		// linesPerStep lines are unanswered at all times.
-		lines, endIndex := bufio.NewScanner(output), len(answeredIDs)+3*linesPerStep
+		lines, endIndex := bufio.NewScanner(output), len(answers)+3*linesPerStep
+		running := slices.Clone(gateways)
 		for index := range endIndex {
 			require.True(t, lines.Scan())
-			receipt, err := proof.ParseReceipt(lines.Bytes())
-			require.NoError(t, err, lines.Text())
-			require.Equal(t, strconv.Itoa(index), receipt.ClientID)
-			if index == 0 {
+			var current answer
+			require.NoError(t, json.Unmarshal(lines.Bytes(), &current), lines.Text())
+			require.Equal(t, strconv.Itoa(index), current.ClientID)
+			if current.Reason == "" {
+				_, err := proof.ParseReceipt(lines.Bytes())
+				require.NoError(t, err, lines.Text())
+			} else {
+				require.Contains(t, []string{"rate_limited", "overtaken"}, current.Reason, lines.Text())
+				require.True(t, findShedding(running...), "no gateway has shed a bid: %s", lines.Text())
+			}
+			if index == len(answers) {
+				if answers = append(answers, current); current.Reason == "" {
+					storedIDs = append(storedIDs, current.BidID)
+				}
+			}
+			require.Equal(t, answers[index], current)
+			if current.Reason == "" && current.BidID == storedIDs[0] {
 				require.NoError(t, devnettest.RunCommandInProcess(r.ctx, lines.Text(), io.Discard, "verify", "-", "--network", r.cluster.Join(devnet.NetworkFileName)))
 			}
-			if index == len(answeredIDs) {
-				answeredIDs = append(answeredIDs, receipt.BidID)
-			}
-			require.Equal(t, answeredIDs[index], receipt.BidID)
 			if run < len(gateways) || index+linesPerStep < endIndex {
 				writeLine(index + linesPerStep)
 			}
 			if run < len(gateways) && index == endIndex-2*linesPerStep {
+				findShedding(gateways[run])
 				gateways[run].Kill()
+				running = slices.Delete(running, run, run+1)
 			}
 		}
 		require.NoError(t, command.Process.Kill())
@@ -508,7 +535,9 @@ func testKills(t *testing.T, r *trader) {
 			devnettest.WaitForReadiness(t, gateways[run], "ok")
 		}
 	}
-	require.Equal(t, answeredIDs, r.listBidIDs())
+	t.Logf("%d of %d lines are stored", len(storedIDs), len(answers))
+	require.NotEmpty(t, storedIDs)
+	require.Equal(t, storedIDs, r.listBidIDs())
 }
 
 func testEvictedClientIDs(t *testing.T, r *trader) {

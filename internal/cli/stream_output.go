@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -26,11 +28,16 @@ func checkObservable(output io.Writer, isReaderFinal bool) error {
 	if !isFile {
 		return nil
 	}
+	const advice = "so a crash would skip rounds; add --acknowledge, or write to a file"
 	info, err := file.Stat()
+	if err == nil && info.Mode()&fs.ModeCharDevice != 0 {
+		if _, err := unix.IoctlGetWinsize(int(file.Fd()), unix.TIOCGWINSZ); err == nil {
+			return errors.New("the output is a terminal, which does not show what its reader has read, " + advice)
+		}
+	}
 	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
 		return err
 	}
-	const advice = "so a crash would skip rounds; add --acknowledge, or write to a file"
 	if info.Mode()&fs.ModeSocket != 0 {
 		// The queue of a network socket is empty once the peer's kernel has the bytes, whatever the reader does.
 		address, err := syscall.Getsockname(int(file.Fd()))

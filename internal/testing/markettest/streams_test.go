@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -115,6 +116,16 @@ func TestCursorNeitherSkipsNorDuplicatesRounds(t *testing.T) {
 		command.Stdout, command.Stderr = writer, message
 		require.Error(t, command.Run())
 		require.Contains(t, message.String(), "named pipe")
+	})
+
+	t.Run("a terminal is refused, because ssh or docker may pass its output on", func(t *testing.T) {
+		terminal, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
+		require.NoError(t, err)
+		defer terminal.Close()
+		command, message := newStreamCommand(t, cluster, stream+"terminal.json --count 1"), &strings.Builder{}
+		command.Stdout, command.Stderr = terminal, message
+		require.Error(t, command.Run())
+		require.Contains(t, message.String(), "is a terminal")
 	})
 
 	t.Run("rounds that were read but not acknowledged are repeated", func(t *testing.T) {
@@ -219,4 +230,28 @@ func TestStreamThatStartsWhileOnlyTheGatewaysAreDownPrintsTheOverdueRounds(t *te
 	first := stream.readRound()
 	require.LessOrEqual(t, first, overdue)
 	require.Greater(t, first, opened)
+}
+
+func TestWatchThatStartsInAnOutagePrintsTheOverdueReleases(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startTwoMarkets(t)
+	requireSuccess(t, cluster, "round get +1")
+	for _, node := range cluster.GetNodes(network.Roles...) {
+		node.Kill()
+	}
+	overdue := cluster.Genesis.GetDueRound(time.Now()) + 1
+	wait.Until(t, wait.NewCheck("an outage of 5 s", func() bool { return cluster.Genesis.GetDueRound(time.Now().Add(-5*time.Second)) >= overdue }))
+	watch := startStream(t, cluster, "round watch")
+	wait.Until(t, wait.NewCheck("a timeout", func() bool { return strings.Contains(readText(t, watch.errorPath), "(last error: ") }))
+	// The pause keeps it from asking a keyper that has not yet released the overdue rounds.
+	require.NoError(t, watch.command.Process.Signal(syscall.SIGSTOP))
+	for _, node := range cluster.GetNodes(network.Roles...) {
+		require.NoError(t, node.Start())
+	}
+	requireSuccess(t, cluster, "round open +1 --key exchange.key --timeout 1m")
+	require.NoError(t, watch.command.Process.Signal(syscall.SIGCONT))
+	first := watch.readRound()
+	knownbug.ExpectFailure(t, "a first round watch omits the releases that were overdue at its start", func(t require.TestingT) {
+		require.LessOrEqual(t, first, overdue)
+	})
 }
