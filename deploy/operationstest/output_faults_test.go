@@ -2,6 +2,7 @@ package operationstest_test
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"syscall"
 	"testing"
@@ -44,7 +45,7 @@ func TestArchiverContinuesWhileNobodyReadsItsProgress(t *testing.T) {
 }
 
 // The stream renews its lease until it exits, so its standby waits too.
-func TestStreamThatIsBlockedInAWriteEndsAtSIGTERM(t *testing.T) {
+func TestStreamThatIsBlockedAtSIGTERMGivesUpItsConsumerAndEndsItsLine(t *testing.T) {
 	// In hex, the bids exceed the pipe's 1 MiB.
 	const bidCount = 48
 	t.Parallel()
@@ -71,6 +72,11 @@ func TestStreamThatIsBlockedInAWriteEndsAtSIGTERM(t *testing.T) {
 	_, err = reader.Read(make([]byte, 1))
 	require.NoError(t, err)
 	require.NoError(t, stream.Process.Signal(syscall.SIGTERM))
+	standby := d.runCommand("round stream --consumer matching --count 1 --json --reader-is-final --key exchange.key --network network.json")
+	require.EqualValues(t, round, decodeLines[roundLine](d, standby)[0].Round)
+	// A torn line would spoil the first round of the next process that writes to this pipe.
+	rest, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, byte('\n'), rest[len(rest)-1])
 	require.NoError(t, stream.Wait())
-	require.Contains(t, string(d.runCommand("consumer list --json --key exchange.key %s", networkFlags)), fmt.Sprintf(`"next_round":%d`, round))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"strings"
 	"time"
 
@@ -123,7 +124,7 @@ func (r *archiveRun) run() error {
 	if err != nil {
 		return err
 	}
-	return r.holdConsumer(service, r.consumerName, func(ctx context.Context, lease *client.ConsumerLease) error {
+	return r.holdConsumer(service, r.consumerName, math.MaxInt64, func(ctx context.Context, lease *client.ConsumerLease) error {
 		// The head of a store that was set back may count files that it lacks.
 		for ; ; r.ignoresHead = true {
 			err := r.continueArchive(ctx, service, lease, start)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -86,8 +87,11 @@ func newConsumerRemoveCommand() *cobra.Command {
 	})
 }
 
+var errExitTimeout = errors.New("the output was blocked after an interrupt")
+
 // holdConsumer waits as a standby for the consumer name, and then calls use with a context that ends with the lease.
-func (s *session) holdConsumer(service *serviceExchange, name string, use func(context.Context, *client.ConsumerLease) error) error {
+// After an interrupt, the lease is renewed for at most exitTimeout, so that a use that is blocked in a write keeps no standby waiting.
+func (s *session) holdConsumer(service *serviceExchange, name string, exitTimeout time.Duration, use func(context.Context, *client.ConsumerLease) error) error {
 	var lease *client.ConsumerLease
 	err := service.callWithRenewal(func(exchange *client.Exchange) (err error) {
 		lease, err = exchange.AcquireConsumer(s.ctx, name, func() {
@@ -107,10 +111,20 @@ func (s *session) holdConsumer(service *serviceExchange, name string, use func(c
 	renewals.Go(func() {
 		cancel(service.callWithRenewal(func(exchange *client.Exchange) error { return lease.Run(ctx, exchange) }))
 	})
+	interrupted := s.ctx.Done()
+	renewals.Go(func() {
+		select {
+		case <-ctx.Done():
+		case <-interrupted:
+			if wakeup.Sleep(ctx, exitTimeout) {
+				cancel(errExitTimeout)
+			}
+		}
+	})
 	err = use(ctx, lease)
 	leaseErr := context.Cause(ctx)
 	cancel(nil)
-	if renewals.Wait(); leaseErr != nil {
+	if renewals.Wait(); leaseErr != nil && !errors.Is(leaseErr, errExitTimeout) {
 		return leaseErr
 	}
 	ctx, cancelRelease := withTimeout(context.WithoutCancel(ctx), client.LeaseDuration)

@@ -165,7 +165,7 @@ func (r *roundStream) streamRounds(service *serviceExchange) error {
 		}
 		return r.streamFrom(service, first)
 	}
-	return r.holdConsumer(service, r.consumerName, func(leaseContext context.Context, lease *client.ConsumerLease) error {
+	return r.holdConsumer(service, r.consumerName, client.LeaseDuration, func(leaseContext context.Context, lease *client.ConsumerLease) error {
 		ctx, cancel := context.WithCancel(r.ctx)
 		defer cancel()
 		defer context.AfterFunc(leaseContext, cancel)()
@@ -348,7 +348,7 @@ func (s *session) printRoundWithBids(opened *client.OpenedRound) error {
 	header.ReceivedAt = time.Now().UTC()
 	warnIfIncomplete(s.command, opened.Root)
 	// A bufio.Writer keeps its first error for Flush.
-	output := bufio.NewWriterSize(cancellableOutput{s}, outputBufferSize)
+	output := bufio.NewWriterSize(s.command.OutOrStdout(), outputBufferSize)
 	if !isJSON(s.command) {
 		anchoring := describeAnchor(header.AnchorStatus)
 		fmt.Fprintf(output, "round %d  due %s  %d bids  %s\n", header.Round, formatTime(header.TriggerTime), len(opened.Bids), anchoring)
