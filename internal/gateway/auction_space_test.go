@@ -1,0 +1,41 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+)
+
+// nearlyFullFS accepts every write, but reports less free space than the headroom.
+type nearlyFullFS struct{ vfs.FS }
+
+func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: datadir.MaxHeadroomBytes - 1}, nil
+}
+
+func TestGatewayWithANearlyFullDiskAcceptsAuctionBidsWhileAMajorityHasSpace(t *testing.T) {
+	t.Parallel()
+	n := startAuctionNetwork(t, time.Hour)
+	member := n.gateways[2]
+	member.Stop()
+	member.Environment.FS = nearlyFullFS{vfs.Default}
+	member.Start()
+	closingRound := n.getRoundAfter(time.Hour)
+	tender := n.submitCommand(n.newCreate("tender", closingRound, closingRound))
+	require.Equal(t, accepted, n.submitBid(n.gateways[0], tender, n.sealBid(tender, "first")))
+
+	request := &tuvalov1.SubmitBidsRequest{Bids: [][]byte{n.sealBid(tender, "second").Bytes()}}
+	refusal := requireValue(callUntilAvailable(n.fixture, newBidClient(member).SubmitBids, request))(t).GetVerdicts()[0].GetRefusal()
+	if refusal != nil {
+		require.Contains(t, refusal.GetMessage(), "too few free inodes or blocks")
+	}
+	knownbug.ExpectFailure(t, "a gateway refuses auction bids by its own disk, although a majority has space", func(t require.TestingT) {
+		require.Nil(t, refusal, refusal.GetMessage())
+	})
+}
