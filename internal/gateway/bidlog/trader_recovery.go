@@ -7,7 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // A recovery repeats the enrolments that its survivor lacks, and records whether it has lost others.
@@ -19,6 +21,9 @@ const (
 	commandRestoreEnrolments byte = 61 // RestoredEnrolment items
 	prefixTraderLoss         byte = 'L'
 )
+
+// AllTradersID has no key. A recovery that revokes every trader revokes it too, so the witnesses keep the revision of that recovery.
+var AllTradersID = network.Identity(digest.New("tuvalo/all-traders/v1").Sum())
 
 // RestoredEnrolment takes effect unless the trader has a change with Revision or a later one.
 type RestoredEnrolment struct {
@@ -50,12 +55,15 @@ func EncodeLostEnrolments(check TraderLossCheck, enrolments []RestoredEnrolment)
 	return commands
 }
 
-func (*Machine) applyCheckTraderLoss(batch *pebble.Batch, check TraderLossCheck) error {
+func (m *Machine) applyCheckTraderLoss(batch *pebble.Batch, check TraderLossCheck) error {
 	revision, err := statekv.ReadUint64(batch, []byte{prefixRevision})
 	if err != nil || revision >= max(check.RequiredRevision, check.UnloggedRevision) {
 		return err
 	}
 	value, err := binary.Append(nil, binary.BigEndian, TraderLoss{check.UnixMillis, revision < check.RequiredRevision})
+	if revision < check.RequiredRevision {
+		err = errors.Join(err, m.applyEnroll(batch, Trader{Identity: AllTradersID})) // applyRaiseRevision follows, and revokes it.
+	}
 	return errors.Join(err, batch.Set([]byte{prefixTraderLoss}, value, nil))
 }
 

@@ -27,9 +27,9 @@ func (r *Rebuilder) planTraderChanges(state pebble.Reader, grant witness.Grant, 
 	if err != nil {
 		return nil, nil, err
 	}
-	check := bidlog.TraderLossCheck{
-		UnixMillis: mark.UnixMillis, RequiredRevision: grant.FindRequiredRevision(revisions), UnloggedRevision: grant.FindUnloggedRevision(appliedRevision),
-	}
+	// A recovery that revoked every trader could name only its own survivor's, so a state from before it may have other revoked ones.
+	requiredRevision := max(grant.FindRequiredRevision(revisions), grant.FindRequiredRevisionOf(bidlog.AllTradersID, revisions))
+	check := bidlog.TraderLossCheck{UnixMillis: mark.UnixMillis, RequiredRevision: requiredRevision, UnloggedRevision: grant.FindUnloggedRevision(appliedRevision)}
 	if check.RequiredRevision == math.MaxUint64 {
 		r.Logger.Error("the registry lacks some revocations, so the recovery revokes every trader; enrol them again")
 	} else if check.RequiredRevision > 0 {
@@ -39,7 +39,7 @@ func (r *Rebuilder) planTraderChanges(state pebble.Reader, grant witness.Grant, 
 	enrolments := convert.Map(grant.ListLostEnrolments(revisions), func(lost witness.Enrolment) bidlog.RestoredEnrolment {
 		return bidlog.RestoredEnrolment{Trader: bidlog.Trader{Identity: lost.Identity, BidsPerSecond: lost.BidsPerSecond}, Revision: lost.Revision}
 	})
-	revoked = grant.ListLostRevocations(revisions)
+	revoked = slices.DeleteFunc(grant.ListLostRevocations(revisions), func(trader network.Identity) bool { return trader == bidlog.AllTradersID })
 	commands, err = bidlog.EncodeLostChanges(state, revoked, grant.GetHighestRevision(), check.RequiredRevision)
 	return revoked, slices.Concat(bidlog.EncodeLostEnrolments(check, enrolments), commands), err
 }

@@ -243,6 +243,16 @@ func (g Grant) FindRequiredRevision(revisions map[network.Identity]uint64) uint6
 	return g.convertGap(g.lastGapRevision, survivorRevision)
 }
 
+// FindRequiredRevisionOf is FindRequiredRevision for a replica that must itself have the last revocation of trader.
+func (g Grant) FindRequiredRevisionOf(trader network.Identity, revisions map[network.Identity]uint64) (required uint64) {
+	for _, copied := range g.revocations {
+		if !copied.GetIsCredential() && network.Identity(copied.GetSubject()) == trader {
+			required = max(required, g.convertGap(copied.GetRevision(), findSurvivorRevision(revisions)))
+		}
+	}
+	return required
+}
+
 func findSurvivorRevision(revisions map[network.Identity]uint64) (survivorRevision uint64) {
 	for _, revision := range revisions {
 		survivorRevision = max(survivorRevision, revision)

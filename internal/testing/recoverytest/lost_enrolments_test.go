@@ -3,6 +3,7 @@ package recoverytest
 import (
 	"crypto/ed25519"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,4 +74,24 @@ func TestRestoreReportsThatItRevokesEveryTrader(t *testing.T) {
 	knownbug.ExpectFailure(t, "a restore of both groups from before more than 128 revocations revokes every trader", func(t require.TestingT) {
 		require.Contains(t, traders, unrelated)
 	})
+}
+
+func TestRestoreOfANewerBackupRevivesNoTraderThatAnOlderOneDidNotKnow(t *testing.T) {
+	t.Parallel()
+	r := startWithLongRounds(t)
+	bothGroups := r.GetNodes(network.RoleGateway, network.RoleRegistry)
+	olderBackup := r.copyRunningNodes(bothGroups)
+	revoked := r.enrollTraders(1)[0]
+	r.enrollTraders(witness.MaxKeyperRevocationCount + 1) // The keypers evict the first enrolment.
+	newerBackup := r.copyRunningNodes(r.gateways)
+	r.revokeBeyondKeyperLimit(revoked.Identity)
+	require.NotContains(t, r.listTradersAfterRestore(bothGroups, olderBackup), revoked)
+	time.Sleep(5 * time.Second) // The new leader's full report closes the gap in the registry's list.
+	require.NoError(t, r.exchange.RevokeTraders(r.ctx, r.enrollTraders(1)[0].Identity))
+	require.NotContains(t, r.listTradersAfterRestore(r.gateways, newerBackup), revoked)
+
+	kept := r.enrollTraders(1)
+	laterBackup := r.copyRunningNodes(r.gateways)
+	kept = append(kept, r.enrollTraders(1)...)
+	require.ElementsMatch(t, kept, r.listTradersAfterRestore(r.gateways, laterBackup))
 }
