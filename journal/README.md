@@ -242,6 +242,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [client-check](client-check.md) | The clients' fixes on real processes, and a second reading of changed tests | |
 | [witness-check](witness-check.md) | The witness rule, on real processes | |
 | [review-of-changed-checks](review-of-changed-checks.md) | The checker, the removed tests and the promises against c8ecc101, and commits that had no tester | |
+| [fault-check-in-the-repository](fault-check-in-the-repository.md) | The recorder and checker behind `make fault-check`, their rules, and the first runs | |
 | [fault-check-with-auctions](fault-check-with-auctions.md) | The promises under faults with auctions, sessions and consumers, at one and ten rounds a second | |
 | [sweep-of-scenarios](sweep-of-scenarios.md) | Scenarios, scripts of earlier bugs, fuzzing and a fresh clone, on a starved machine | |
 
@@ -293,6 +294,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A creation that was refused for a limit was recorded](bugs/auction-refusal-ignored-a-second-copy.md)
 - [A blocked output stopped a consumer's holder and its standby](bugs/blocked-output-stopped-a-holder.md)
 - [A burst before an auction's close was too late](bugs/burst-before-a-close-refetched-the-auction.md)
+- [A cursor passed the rounds that were written to a terminal](bugs/cursor-into-a-terminal.md)
 - [A damaged divergence file made a salvage discard intact rounds](bugs/damaged-divergence-costs-a-segment.md)
 - [An upgraded keyper never repaired `founding/generation-copies`](bugs/damaged-generation-copies-stayed.md)
 - [One damaged byte in the newest file stopped the archiver](bugs/damaged-last-file-stopped-the-archiver.md)
@@ -304,12 +306,14 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A fallback nameserver's answer overruled the first one's](bugs/fallback-nameserver-overruled-the-first.md)
 - [An auction with `--final-at-close` got a new close after its close](bugs/final-auction-resumed-after-its-close.md)
 - [A first stream skipped the rounds that an outage of the gateways had left unopened](bugs/first-start-in-an-outage-of-the-gateways.md)
+- [A first stream skipped the rounds that the gateways held back for a witness](bugs/first-start-without-the-witnesses.md)
 - [A full disk cost new auctions their anchors](bugs/full-disk-stopped-the-auction-log.md)
 - [The stream of a halted auction timed out instead of refusing](bugs/halted-auction-stream-timed-out.md)
 - [A halted auction took bids again after its lock](bugs/halted-auction-took-bids-after-its-lock.md)
 - [The HTTP API's receipt of an auction's bid did not verify offline](bugs/http-receipt-of-an-auction-did-not-verify.md)
 - [A journal filled with the bids of past rounds](bugs/journal-filled-with-past-bids.md)
 - [A journal that had lost its end made second bids](bugs/journal-loss-made-second-bids.md)
+- [The session's kill test failed when a gateway shed bids](bugs/kill-test-took-shedding-for-a-failure.md)
 - [The list of a trader's bids omitted auctions](bugs/list-omitted-auctions.md)
 - [The live page showed stale auctions](bugs/live-page-showed-stale-auctions.md)
 - [The suggested lookup denied the bid of an auction](bugs/lookup-hint-omitted-the-auction.md)
@@ -396,6 +400,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A recovery after a simultaneous restart of the registry marked every scheduled round](bugs/marks-after-a-registry-restart.md)
 - [Metrics and the status waited for a repair or a disk](bugs/metrics-wait-for-a-disk.md)
 - [A change with a misspelt JSON field succeeded](bugs/misspelt-json-field.md)
+- [The deletion of a moved journal went unnoticed](bugs/moved-journal-deletion.md)
 - [A stopped market got no advice if its only data was from before two replacements](bugs/no-advice-after-replacements.md)
 - [The key never changed while the registry's leader reached too few keypers](bugs/no-key-change-below-the-threshold.md)
 - [No round got a proof while the gateways' leader reached too few keypers](bugs/no-proofs-below-the-threshold.md)
@@ -423,19 +428,23 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A recovery lost acknowledged enrolments, and revoked every trader, without a report](bugs/recovery-lost-enrolments.md)
 - [A recovery of the registry returned before it had the boards](bugs/recovery-returns-before-the-boards.md)
 - [One burst of unsigned bids stopped a market's intake](bugs/refused-positions-stop-intake.md)
+- [During an upgrade, rounds did not open while the gateways reached no keyper](bugs/relay-during-an-upgrade.md)
 - [A repeated halt was acknowledged before it held](bugs/repeated-halt-was-acknowledged-early.md)
 - [Repeated lines timed out in the client's own queue](bugs/repeated-lines-timed-out-in-a-queue.md)
 - [A repeated `market retire` removed the market](bugs/repeated-retire-removed-the-market.md)
 - [A request's bids were reordered across sessions](bugs/request-order-across-sessions.md)
+- [A gateway that restarted in an outage of the keypers served no proof](bugs/restarted-gateway-served-no-proof.md)
 - [A restore of the registry lost the approvals of an address change](bugs/restore-lost-address-approvals.md)
 - [A restore removed the mark of a discarded round](bugs/restore-removes-a-discards-mark.md)
 - [A restored pack was ignored, and then overwritten](bugs/restored-pack-was-ignored.md)
 - [Retired keypers that still ran supplied no lost proof](bugs/retired-keypers-supplied-no-lost-proof.md)
 - [A returning gateway denied a stored bid](bugs/returning-gateway-denied-a-stored-bid.md)
 - [A bid that a recovery has lost gets a second `received_at`](bugs/second-receipt-time-after-a-recovery.md)
+- [A second restore revived revoked traders](bugs/second-restore-revived-revoked-traders.md)
 - [One reader's short deadline delayed everyone's auction bids](bugs/short-deadline-failed-a-shared-query.md)
 - [One silent peer delayed each auction record by 10 s](bugs/silent-source-of-auction-records.md)
 - [With a slow clock, `bid check` waited for a close that had passed](bugs/slow-clock-delayed-an-auctions-check.md)
+- [Slow disks at the keypers stopped all openings](bugs/slow-keyper-disks-stopped-openings.md)
 - [Clients refused an auction's bids from a stale state](bugs/stale-auction-state-refused-bids.md)
 - [A stale gateway hid the mark of an auction](bugs/stale-gateway-hid-an-auctions-mark.md)
 - [State that derived from a discarded set outlived the discard](bugs/state-outlives-a-discard.md)
@@ -454,6 +463,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [An unreadable archive file failed the queries of other rounds](bugs/unreadable-archive-file-failed-other-ranges.md)
 - [A wiped keyper stored a liar's copy of a board](bugs/unverified-board-copy.md)
 - [Waits for auctions exhausted the gateways' proxies](bugs/waiting-auctions-exhausted-proxies.md)
+- [`round watch` omits the releases that were overdue at its first start](bugs/watch-omits-overdue-releases.md)
 - [A wiped gateway was ready before it had a vote](bugs/wiped-gateway-ready-before-its-vote.md)
 - [Oversized answers were buffered, and an old opener looked like a proxy](bugs/worker-responses.md)
 - [The tests did not run under the race detector](bugs/race-detector.md)
