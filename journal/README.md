@@ -308,6 +308,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A first stream skipped the rounds that an outage of the gateways had left unopened](bugs/first-start-in-an-outage-of-the-gateways.md)
 - [A first stream skipped the rounds that the gateways held back for a witness](bugs/first-start-without-the-witnesses.md)
 - [A full disk cost new auctions their anchors](bugs/full-disk-stopped-the-auction-log.md)
+- [One full gateway refuses auction bids although a majority has space](bugs/full-follower-refuses-auction-bids.md)
 - [The stream of a halted auction timed out instead of refusing](bugs/halted-auction-stream-timed-out.md)
 - [A halted auction took bids again after its lock](bugs/halted-auction-took-bids-after-its-lock.md)
 - [The HTTP API's receipt of an auction's bid did not verify offline](bugs/http-receipt-of-an-auction-did-not-verify.md)
@@ -414,6 +415,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
 - [In a long outage, one stream exhausted nginx's connections](bugs/outage-exhausts-a-proxy.md)
 - [One lying keyper's answers could stop a market](bugs/padded-and-replayed-answers.md)
+- [Without a leader, pending auctions block a released one in the same client](bugs/pending-auctions-block-a-released-one.md)
 - [With proof version 2, exports fell ever further behind their stream](bugs/pending-exports-fell-behind.md)
 - [A lagging registry node dropped a keyper's post](bugs/post-dropped-by-a-lagging-node.md)
 - [A named market could fail every large request for proofs](bugs/proof-batches-on-slow-links.md)
@@ -459,6 +461,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The TypeScript SDK dropped the label of an unwitnessed root](bugs/typescript-dropped-the-unwitnessed-label.md)
 - [The TypeScript SDK refused `HTTPS_PROXY=HOST:PORT`](bugs/typescript-proxy-without-scheme.md)
 - [With a slow clock, a new TypeScript client sealed for a close that had been postponed](bugs/typescript-slow-clock-sealed-for-an-old-close.md)
+- [One uncopied change of the traders makes a restore drop the earlier enrolments](bugs/uncopied-change-drops-earlier-enrolments.md)
 - [The released rounds of an unfinished batch had no proofs](bugs/unfinished-batch-had-no-proofs.md)
 - [An unreadable archive file failed the queries of other rounds](bugs/unreadable-archive-file-failed-other-ranges.md)
 - [A wiped keyper stored a liar's copy of a board](bugs/unverified-board-copy.md)
