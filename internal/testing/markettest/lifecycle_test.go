@@ -134,7 +134,15 @@ func TestMarketIsCreatedUsedAndRetiredUnderLoad(t *testing.T) {
 	opened, err := exchange.OpenRound(ctx, last.Round)
 	require.NoError(t, err)
 	require.Len(t, opened.Bids, 1)
-	_, err = first.Submit(ctx, sealed)
+	// A slow machine causes a hedge, whose unanswered copy leaves the outcome unknown. Only a new bid can then get the plain refusal.
+	for {
+		if _, err = first.Submit(ctx, sealed); !errors.As(err, new(*client.UnknownOutcomeError)) {
+			break
+		}
+		require.ErrorContains(t, err, "another refused: market retiring")
+		sealed, err = first.Seal(ctx, cluster.TraderKey, sealed.Round, nil)
+		require.NoError(t, err)
+	}
 	require.ErrorIs(t, err, client.ErrMarketRetiring)
 	wait.Until(t, func() error {
 		_, err := runCommand(t, cluster, "", "market retire closing --remove --key exchange.key")
