@@ -42,14 +42,14 @@ func TestAutomaticSalvageMarksEachProofThatItsGapPrecedes(t *testing.T) {
 	g.addMembers(1)
 	member := g.members[0]
 	require.Empty(t, listMarkedProofs(t, member.Log, 1, 2, 3))
-	served, err := member.Log.ReadAttestations(3, 1)
+	served, err := member.ReadAttestations(3, 1)
 	require.NoError(t, err)
 	member.eraseRange(archiveID, offset, end-offset)
 	require.NoError(t, member.History.ScrubHistory(t.Context()))
 	require.NoError(t, member.repairArchive())
 	require.Equal(t, []network.Round{2, 3}, listMarkedProofs(t, member.Log, 1, 2, 3))
 
-	salvaged, err := member.Log.ReadAttestations(3, 1)
+	salvaged, err := member.ReadAttestations(3, 1)
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "an automatic salvage changes the signers of a served proof", func(t require.TestingT) {
 		require.Equal(t, served[0][:2], salvaged[0][:2])
