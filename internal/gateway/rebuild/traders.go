@@ -39,7 +39,8 @@ func (r *Rebuilder) planTraderChanges(state pebble.Reader, grant witness.Grant, 
 	enrolments := convert.Map(grant.ListLostEnrolments(revisions), func(lost witness.Enrolment) bidlog.RestoredEnrolment {
 		return bidlog.RestoredEnrolment{Trader: bidlog.Trader{Identity: lost.Identity, BidsPerSecond: lost.BidsPerSecond}, Revision: lost.Revision}
 	})
-	revoked = slices.DeleteFunc(grant.ListLostRevocations(revisions), func(trader network.Identity) bool { return trader == bidlog.AllTradersID })
+	revoked = grant.ListLostRevocations(revisions)
+	revoked = slices.DeleteFunc(revoked, func(trader network.Identity) bool { return trader == bidlog.AllTradersID })
 	commands, err = bidlog.EncodeLostChanges(state, revoked, grant.GetHighestRevision(), check.RequiredRevision)
 	return revoked, slices.Concat(bidlog.EncodeLostEnrolments(check, enrolments), commands), err
 }
