@@ -17,7 +17,7 @@ type block struct {
 	first          int
 	encapsulations []byte
 	// getTerms decodes on its first call. A task that needs the terms early so decodes them, and waits for no queued task.
-	getTerms func() []batchcheck.Term
+	getTerms func() ([]batchcheck.Term, []bls12381.G1Affine)
 }
 
 func (b block) getEnd() int { return b.first + len(b.encapsulations)/EncapsulationSize }
@@ -38,10 +38,10 @@ type answer struct {
 
 func (a answer) getEnd() int { return a.first + len(a.values)/ValueSize }
 
-func (t *positionTable) addBlock(encapsulations []byte, decode func() []batchcheck.Term) block {
+func (t *positionTable) addBlock(encapsulations []byte, decode func() ([]batchcheck.Term, []bls12381.G1Affine)) block {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	added := block{len(t.hasValue), encapsulations, sync.OnceValue(decode)}
+	added := block{len(t.hasValue), encapsulations, sync.OnceValues(decode)}
 	t.blocks, t.hasValue = append(t.blocks, added), append(t.hasValue, make([]bool, added.getEnd()-added.first)...)
 	return added
 }
@@ -84,6 +84,7 @@ func (t *positionTable) listAnswers() ([]answer, error) {
 type batch struct {
 	encapsulations []byte
 	terms          []batchcheck.Term
+	points         []bls12381.G1Affine
 	values         []bls12381.GT
 }
 
@@ -95,26 +96,22 @@ func (t *positionTable) readBatch(first, end int) *batch {
 	blocks := t.blocks
 	t.mutex.Unlock()
 	b := batches.Get().(*batch)
-	b.encapsulations, b.terms, b.values = b.encapsulations[:0], b.terms[:0], slices.Grow(b.values[:0], end-first)[:end-first]
+	b.encapsulations, b.terms, b.points = b.encapsulations[:0], b.terms[:0], b.points[:0]
+	b.values = slices.Grow(b.values[:0], end-first)[:end-first]
 	index, _ := slices.BinarySearchFunc(blocks, first, func(b block, position int) int { return cmp.Compare(b.getEnd()-1, position) })
 	for ; index < len(blocks) && blocks[index].first < end; index++ {
 		source := blocks[index]
 		from, to := max(first-source.first, 0), min(end, source.getEnd())-source.first
 		b.encapsulations = append(b.encapsulations, source.encapsulations[from*EncapsulationSize:to*EncapsulationSize]...)
-		b.terms = append(b.terms, source.getTerms()[from:to]...)
+		terms, points := source.getTerms()
+		b.terms, b.points = append(b.terms, terms[from:to]...), append(b.points, points[from:to]...)
 	}
 	return b
 }
 
 func (b *batch) release() { batches.Put(b) }
 
-func (b *batch) listPoints() []bls12381.G1Affine {
-	points := make([]bls12381.G1Affine, len(b.terms))
-	for i := range points {
-		points[i] = b.terms[i].Point
-	}
-	return points
-}
+func (b *batch) listPoints() []bls12381.G1Affine { return slices.Clone(b.points) }
 
 // deriveKey returns the key that follows from b.values[index].
 func (b *batch) deriveKey(target *bid.Target, index int) bid.Key {

@@ -61,9 +61,10 @@ func (v *Verifier) AddEncapsulations(ctx context.Context, priority Priority, enc
 	var added []block
 	for chunk := range slices.Chunk(encapsulations, VerifyBatchSize*EncapsulationSize) {
 		v.pendingCount.Add(1)
-		added = append(added, v.positions.addBlock(chunk, func() []batchcheck.Term {
+		added = append(added, v.positions.addBlock(chunk, func() ([]batchcheck.Term, []bls12381.G1Affine) {
 			defer v.finishPendingStep()
-			return v.check.AddPoints(pairing.DecodeConfirmed(listPoints(chunk, EncapsulationSize)))
+			points := pairing.DecodeConfirmed(listPoints(chunk, EncapsulationSize))
+			return v.check.AddPoints(points), points
 		}))
 	}
 	v.pool.StartJob(ctx, priority.forDecoding(), len(added), func(index int) { added[index].getTerms() })
@@ -202,7 +203,7 @@ func (v *Verifier) recomputeAnswer(received answer, b *batch) (corrections []Cor
 	v.key.PairConfirmed(b.listPoints(), b.values)
 	expected := pairing.CompressValues(nil, b.values)
 	for i := range b.values {
-		if !b.terms[i].Point.IsInfinity() && !bytes.Equal(received.values[i*ValueSize:][:ValueSize], expected[i*ValueSize:][:ValueSize]) {
+		if !b.points[i].IsInfinity() && !bytes.Equal(received.values[i*ValueSize:][:ValueSize], expected[i*ValueSize:][:ValueSize]) {
 			corrections = append(corrections, Correction{Position: received.first + i, Worker: received.worker, Key: b.deriveKey(&v.target, i)})
 		}
 	}

@@ -29,16 +29,17 @@ const (
 	BatchSize = 64
 )
 
-// Term is a point with its weights in one Check.
+// Term is what one Check needs of a point after AddPoints. It is small because a client holds millions during an outage.
 type Term struct {
-	Point   bls12381.G1Affine
-	weights curve.Weights
+	weights    curve.Weights
+	isIdentity bool
 }
 
 // Check gives one verdict on one set of values, and must not be used again: the verdict reveals something of the weights.
 //
 // A test's PairSum follows the last AddPoints, and its RunTest follows that and
 // the last AddValues. Apart from this order, all calls may be concurrent.
+// Until Allocate or AddValues, it takes a few kilobytes.
 type Check struct {
 	summer   *curve.Summer
 	products products
@@ -60,7 +61,7 @@ func (c *Check) AddPoints(points []bls12381.G1Affine) []Term {
 	_, _ = rand.Read(random) // Read never returns an error.
 	for i := range terms {
 		weights[i] = curve.Weights(random[i*TestCount:])
-		terms[i] = Term{points[i], weights[i]}
+		terms[i] = Term{weights[i], points[i].IsInfinity()}
 	}
 	sums := c.summer.SumPoints(points, weights)
 	c.missingCount.Add(int64(len(terms)))
@@ -91,7 +92,7 @@ func (c *Check) AddValues(terms []Term, encoded []byte, values []bls12381.GT) {
 	acceptedCount, indexes := len(terms), decoded.indexes[:0]
 	for i := range terms {
 		switch {
-		case terms[i].Point.IsInfinity():
+		case terms[i].isIdentity:
 			values[i].SetOne()
 		case values[i].IsOne():
 			acceptedCount--
