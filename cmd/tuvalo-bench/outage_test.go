@@ -66,5 +66,6 @@ func TestLateOpeningOfARunningNetworkNeedsAListedOutage(t *testing.T) {
 	for _, violation := range reports[0].Violations {
 		require.Equal(t, "late_opening", violation.Check, violation.Detail)
 	}
+	require.Equal(t, map[string]int{"late_opening": len(reports[0].Violations)}, reports[0].ViolationCounts)
 	require.Empty(t, reports[1].Violations)
 }

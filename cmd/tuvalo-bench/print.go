@@ -77,6 +77,9 @@ func (p *printer) printReport(report *scenario.Report) {
 		}
 		p.printLine(nil, "%s %s = %.6g, expected %s %.6g", verdict, result.Value, result.Actual, result.Relation, result.Bound)
 	}
+	for _, check := range slices.Sorted(maps.Keys(report.ViolationCounts)) {
+		p.printLine(nil, "violations of %s: %d", check, report.ViolationCounts[check])
+	}
 	p.printLine(report, "%d violations, %d missed expectations", report.ViolationCount, report.MissedCount)
 }
 

@@ -17,6 +17,8 @@ type Report struct {
 	// ViolationCount counts broken promises. MissedCount counts missed expectations.
 	ViolationCount int `json:"violation_count"`
 	MissedCount    int `json:"missed_count"`
+	// ViolationCounts divides ViolationCount by check. Only the first violations of each check are printed.
+	ViolationCounts map[string]int `json:"violation_counts,omitempty"`
 	WindowReport
 	Windows      map[string]WindowReport `json:"windows,omitempty"`
 	Recoveries   map[string]Recovery     `json:"recoveries,omitempty"`

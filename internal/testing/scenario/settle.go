@@ -135,7 +135,10 @@ func (r *runner) createReport(ctx context.Context, pauses []Pause) (*Report, err
 	for _, pause := range pauses {
 		report.MaxBenchPauseMs = max(report.MaxBenchPauseMs, pause.DurationMs)
 	}
-	report.ViolationCount = len(report.Violations)
+	report.ViolationCount, report.ViolationCounts = len(report.Violations), map[string]int{}
+	for _, violation := range report.Violations {
+		report.ViolationCounts[violation.Check]++
+	}
 	for _, window := range r.scenario.Windows {
 		report.Windows[window.Name] = r.summarizeWindow(window.Interval, r.start.Add(window.To.Duration))
 	}
