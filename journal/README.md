@@ -258,6 +258,7 @@ Each page describes the commits that it names. [performance.md](../docs/performa
 | [interface-timings](interface-timings.md) | Each feature through each interface | |
 | [second-version-figures](second-version-figures.md) | All figures of the second version | In part, by [final-runs-with-markets](final-runs-with-markets.md) |
 | [fifth-version-on-separate-machines](fifth-version-on-separate-machines.md) | Verified keys and ten rounds a second on separate machines, with traces | |
+| [where-the-time-goes](where-the-time-goes.md) | A backlog, a closing round and `peak` on separate machines, phase by phase | |
 | [final-figures](final-figures.md) | Every scenario, the runs without a result, and a stall | |
 | [final-runs-with-markets](final-runs-with-markets.md) | Regions with packet loss, capacity and sixteen markets | In part, by [final-figures](final-figures.md) |
 | [final-runs-of-the-bid-path](final-runs-of-the-bid-path.md) | The second version's final runs | In part: the remaining halt, by [repairing-damage](repairing-damage.md) |
