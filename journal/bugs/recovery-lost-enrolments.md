@@ -12,7 +12,7 @@ The registry keeps the last 10,000 entries, and the keypers the last 128. A reco
 
 No revoked trader may work again, so three rules limit that:
 
-- Only the entries after the last missing revision count. A missing change may have been a revocation.
+- Only the entries after the last lost revocation count. At first [any missing revision](uncopied-change-drops-earlier-enrolments.md) hid the earlier ones.
 - The enrolments are applied before the command that revokes every trader after a lost revocation.
 - Entries of a generation before the survivor's do not count. Its own recovery has dealt with them.
 

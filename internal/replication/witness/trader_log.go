@@ -72,15 +72,16 @@ func (g Grant) findLastUnlogged() uint64 {
 }
 
 // ListLostEnrolments returns the last enrolment of each trader that the replica may lack, unless a revocation has followed it.
-// It omits those before a change that the log lacks, which may have undone them. revisions is that of ListLostRevocations.
+// It omits those before a lost revocation, which may have undone them. Any other change that the log lacks is an enrolment or
+// was not acknowledged, so it undoes none. revisions is that of ListLostRevocations.
 func (g Grant) ListLostEnrolments(revisions map[network.Identity]uint64) []Enrolment {
 	return slices.SortedFunc(maps.Values(g.findLostEnrolments(revisions)), func(a, b Enrolment) int { return bytes.Compare(a.Identity[:], b.Identity[:]) })
 }
 
 func (g Grant) findLostEnrolments(revisions map[network.Identity]uint64) map[network.Identity]Enrolment {
-	latest, lastUnlogged := map[network.Identity]*revocation{}, g.findLastUnlogged()
+	latest := map[network.Identity]*revocation{}
 	for _, entry := range slices.Backward(g.changes) {
-		if len(entry.GetEnrolledTrader()) > 0 && entry.GetRevision() > lastUnlogged {
+		if len(entry.GetEnrolledTrader()) > 0 && entry.GetRevision() > g.lastGapRevision {
 			latest[network.Identity(entry.GetEnrolledTrader())] = entry
 		}
 	}

@@ -25,8 +25,9 @@ func TestLoggedChangesCoverNoRevocationAndAreEvictedByRevision(t *testing.T) {
 	require.Len(t, mergeChanges(entries, 4), 3)
 }
 
-func TestRecoveryRepeatsNoEnrolmentThatAnUnknownChangeMayHaveUndone(t *testing.T) {
-	grant := Grant{Claim: Claim{survivorNumber: 1}, known: &record{TraderRevision: 3}}
+// The record shows that revision 2 was an acknowledged revocation, of which no copy is left.
+func TestRecoveryRepeatsNoEnrolmentThatALostRevocationMayHaveUndone(t *testing.T) {
+	grant := Grant{Claim: Claim{survivorNumber: 1}, known: &record{TraderRevision: 3, RevocationRevision: 2}}
 	grant.setRevocations(mergeRevocations(encodeEnrolment(1, 1), encodeEnrolment(3, 2)))
 	require.Equal(t, []Enrolment{{Identity: network.Identity{2}, Revision: 3}}, grant.ListLostEnrolments(nil))
 	require.Equal(t, uint64(math.MaxUint64), grant.FindUnloggedRevision(1))
@@ -34,4 +35,30 @@ func TestRecoveryRepeatsNoEnrolmentThatAnUnknownChangeMayHaveUndone(t *testing.T
 
 	grant.survivorNumber = 2
 	require.Empty(t, grant.ListLostEnrolments(nil), "the recovery that started generation 2 has omitted it")
+}
+
+// Revision 1 enrols two traders, and revision 2 is committed but not copied.
+func TestRecoveryRepeatsAnEnrolmentThatPrecedesAnUncopiedChange(t *testing.T) {
+	first, second := Enrolment{Identity: network.Identity{1}, Revision: 1}, Enrolment{Identity: network.Identity{2}, Revision: 1}
+	revokeSecond := func(revision uint64) []*revocation {
+		return []*revocation{{Subject: second.Identity[:], Generation: 1, Revision: revision}, {Revision: revision}}
+	}
+	for name, test := range map[string]struct {
+		known    *record
+		later    []*revocation
+		expected []Enrolment
+	}{
+		"last change":      {&record{TraderRevision: 2}, nil, []Enrolment{first, second}},
+		"later enrolment":  {&record{TraderRevision: 3}, encodeEnrolment(3, 3), []Enrolment{first, second, {Identity: network.Identity{3}, Revision: 3}}},
+		"later revocation": {&record{TraderRevision: 3, RevocationRevision: 3}, append(revokeSecond(3), encodeChange(1, 3, nil)...), []Enrolment{first}},
+		"full report":      {&record{TraderRevision: 2, RevocationRevision: 2}, revokeSecond(2), []Enrolment{first}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			grant := Grant{Claim: Claim{survivorNumber: 1}, known: test.known}
+			grant.setRevocations(mergeRevocations(encodeEnrolment(1, 1, 2), test.later))
+			require.Zero(t, grant.FindRequiredRevision(nil), "no revocation is lost")
+			require.Equal(t, test.expected, grant.ListLostEnrolments(nil))
+			require.NotZero(t, grant.FindUnloggedRevision(0), "revision 2 may be an enrolment whose copy has failed")
+		})
+	}
 }
