@@ -166,9 +166,6 @@ func (d *deriver) addParts(ctx context.Context, isDue, hasAllBids bool) {
 			return
 		}
 		size = min(size, remainingCount)
-		if d.requestedCount == 0 {
-			d.verifier.AllocateCheck(ctx, o.getPriority(0))
-		}
 		part := newKeyPart(o.table, d.requestedCount, size)
 		d.requestedCount += size
 		d.job.addPart(ctx, size, func(partContext context.Context, worker int, sequence uint32) (func(), error) {

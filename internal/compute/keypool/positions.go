@@ -46,6 +46,12 @@ func (t *positionTable) addBlock(encapsulations []byte, decode func() ([]batchch
 	return added
 }
 
+func (t *positionTable) getCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.hasValue)
+}
+
 func (t *positionTable) checkRange(first, count int) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -2,6 +2,7 @@ package keypool
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,12 +71,7 @@ func (v *Verifier) AddEncapsulations(ctx context.Context, priority Priority, enc
 	v.pool.StartJob(ctx, priority.forDecoding(), len(added), func(index int) { added[index].getTerms() })
 }
 
-// AllocateCheck queues an allocation that would otherwise delay the first call of DeriveKeys.
-func (v *Verifier) AllocateCheck(ctx context.Context, priority Priority) {
-	v.pool.StartJob(ctx, priority.forDecoding(), 1, func(int) { v.check.Allocate() })
-}
-
-// StartPairings queues the pairings of the check, or has them queued once all positions are decoded.
+// StartPairings queues the pairing of the check, or has it queued once all positions are decoded.
 func (v *Verifier) StartPairings(ctx context.Context, priority Priority, opener *bid.Opener) {
 	v.key = opener.GetPairing()
 	v.startPairingJob = func() *Job { return v.pairSums(ctx, priority, v.check) }
@@ -89,7 +85,7 @@ func (v *Verifier) finishPendingStep() {
 }
 
 func (v *Verifier) pairSums(ctx context.Context, priority Priority, check *batchcheck.Check) *Job {
-	return v.pool.StartJob(ctx, priority, batchcheck.TestCount, func(test int) { check.PairSum(test, v.key) })
+	return v.pool.StartJob(ctx, priority, 1, func(int) { check.PairSum(v.key) })
 }
 
 // ComputeValues does a worker's part for count positions from first on, with the points that are already decoded.
@@ -113,6 +109,7 @@ func (v *Verifier) DeriveKeys(first int, values []byte, worker int) ([]bid.Key, 
 	if err := v.positions.checkRange(first, len(values)/ValueSize); err != nil {
 		return nil, err
 	}
+	v.check.Start(v.positions.getCount())
 	keys := make([]bid.Key, 0, len(values)/ValueSize)
 	for chunk := range slices.Chunk(values, VerifyBatchSize*ValueSize) {
 		added := answer{first + len(keys), worker, chunk}
@@ -160,16 +157,11 @@ func (v *Verifier) Verify(ctx context.Context, priority Priority) ([]Correction,
 }
 
 func (v *Verifier) runTests(ctx context.Context, priority Priority, check *batchcheck.Check, pairings *Job) (hasPassed bool, err error) {
-	if err := pairings.Wait(); err != nil {
+	tests := v.pool.StartJob(ctx, priority, check.Start(0), check.RunTest)
+	if err := cmp.Or(tests.Wait(), pairings.Wait()); err != nil {
 		return false, err
 	}
-	var passedCount atomic.Int64
-	err = v.pool.StartJob(ctx, priority, batchcheck.TestCount, func(test int) {
-		if check.RunTest(test) {
-			passedCount.Add(1)
-		}
-	}).Wait()
-	return passedCount.Load() == int64(batchcheck.TestCount), err
+	return check.HasPassed(), nil
 }
 
 // correctAnswers accepts answers if they pass a whole check of their own, with fresh weights, and otherwise recomputes them.
@@ -182,6 +174,7 @@ func (v *Verifier) correctAnswers(ctx context.Context, priority Priority, answer
 		}).Wait()
 	}
 	check := batchcheck.New()
+	check.Start(len(answers) * VerifyBatchSize)
 	err := processAnswers(func(index int, b *batch) {
 		check.AddValues(check.AddPoints(b.listPoints()), answers[index].values, b.values)
 	})

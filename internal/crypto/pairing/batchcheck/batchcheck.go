@@ -1,18 +1,16 @@
 // Package batchcheck verifies many claims z = e(U, K) for one key K, at a small part of the cost of their pairings.
 //
-// Each of eight tests gives every point its own secret weight w, one of the 256 odd numbers from −255 to 255,
-// and compares the product of all z^w with the pairing of the sum of all w·U.
-//
-// Every decompressed z is cyclotomic, and no prime below 4513 divides the order of that group. So the error
-// z / e(U, K) of a wrong value has 256 different powers, of which at most one cancels the errors of all other values.
-// A test then passes with probability at most 2⁻⁸, and all eight with 2⁻⁶⁴. One test with long weights would not do:
-// an error of order 4513 passes it with probability 1/4513. docs/design/verified-keys.md has the whole argument.
+// Each point U has a secret 64-bit weight W, and the product of all z^W must equal the pairing of the sum of all W·U.
+// That finds an error z / e(U, K) in GT except with probability 2⁻⁶⁴. An error outside GT can have the order 4513, and would
+// pass far more often. So the weights are split into digits, and the product under each digit alone must lie in GT. An error outside GT
+// passes all those tests with probability at most 2⁻⁶⁴ too. docs/design/verified-keys.md has the whole argument.
 //
 // A weight must be secret until its value has arrived. So AddPoints uses no address that depends on one, and AddValues may.
 package batchcheck
 
 import (
 	"crypto/rand"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,12 +20,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 )
 
-const (
-	// TestCount is the number of tests, all of which must pass.
-	TestCount = len(curve.Weights{})
-	// BatchSize is the largest number of values in one call of AddValues. They share their field inversions.
-	BatchSize = 64
-)
+// BatchSize is the largest number of values in one call of AddValues. They share their field inversions.
+const BatchSize = 64
 
 // Term is what one Check needs of a point after AddPoints. It is small because a client holds millions during an outage.
 type Term struct {
@@ -37,44 +31,60 @@ type Term struct {
 
 // Check gives one verdict on one set of values, and must not be used again: the verdict reveals something of the weights.
 //
-// A test's PairSum follows the last AddPoints, and its RunTest follows that and
-// the last AddValues. Apart from this order, all calls may be concurrent.
-// Until Allocate or AddValues, it takes a few kilobytes.
+// PairSum follows the last AddPoints. Start precedes AddValues, each RunTest follows the last
+// AddValues, and HasPassed follows all of these. Apart from this order, all calls may be concurrent.
+// Until Start, it takes about a kilobyte.
 type Check struct {
-	summer   *curve.Summer
-	products products
+	summer *curve.Summer
 	// missingCount is the number of terms without a value, or with a refused one.
 	missingCount atomic.Int64
-	expected     [TestCount]bls12381.GT
+	expected     *bls12381.GT
+
+	start    sync.Once
+	digits   []digit
+	products products
+	// results holds the product of each test that has passed.
+	results []*bls12381.GT
 
 	mutex sync.Mutex
-	sums  [TestCount]bls12381.G1Jac
+	sum   bls12381.G1Jac
 }
 
 // New returns an empty Check.
-func New() *Check { return &Check{summer: curve.NewSummer(), products: newProducts()} }
+func New() *Check { return &Check{summer: curve.NewSummer()} }
 
 // AddPoints draws the weights of points, which must be in the G1 subgroup. It needs no key.
 // The identity stands for an invalid point, whose value is taken to be 1.
 func (c *Check) AddPoints(points []bls12381.G1Affine) []Term {
-	terms, weights, random := make([]Term, len(points)), make([]curve.Weights, len(points)), make([]byte, len(points)*TestCount)
+	terms, weights, random := make([]Term, len(points)), make([]curve.Weights, len(points)), make([]byte, len(points)*weightSize)
 	_, _ = rand.Read(random) // Read never returns an error.
 	for i := range terms {
-		weights[i] = curve.Weights(random[i*TestCount:])
+		weights[i] = curve.Weights(random[i*weightSize:])
 		terms[i] = Term{weights[i], points[i].IsInfinity()}
 	}
 	sums := c.summer.SumPoints(points, weights)
+	var sum bls12381.G1Jac
+	for i := range slices.Backward(sums[:]) {
+		for range 8 {
+			sum.DoubleAssign()
+		}
+		sum.AddAssign(&sums[i])
+	}
 	c.missingCount.Add(int64(len(terms)))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for test := range sums {
-		c.sums[test].AddAssign(&sums[test])
-	}
+	c.sum.AddAssign(&sum)
 	return terms
 }
 
-// Allocate allocates about 1 MB, which AddValues otherwise does.
-func (c *Check) Allocate() { c.products.allocate() }
+// Start returns the number of tests. Its first call chooses the fastest for valueCount values, and any choice is sound.
+func (c *Check) Start(valueCount int) (testCount int) {
+	c.start.Do(func() {
+		c.digits = splitWeight(chooseTestCount(valueCount))
+		c.products, c.results = newProducts(c.digits), make([]*bls12381.GT, len(c.digits))
+	})
+	return len(c.digits)
+}
 
 // decodedBatch is the scratch memory of AddValues. indexes lists the terms whose values are not 1.
 type decodedBatch struct {
@@ -104,12 +114,36 @@ func (c *Check) AddValues(terms []Term, encoded []byte, values []bls12381.GT) {
 	c.missingCount.Add(-int64(acceptedCount))
 }
 
-// PairSum computes the expected result of test. It uses gnark-crypto, because the workers run the same kernel as this process.
-func (c *Check) PairSum(test int, key *pairing.Fixed) {
-	c.expected[test] = key.PairReference(new(bls12381.G1Affine).FromJacobian(&c.sums[test]))
+// PairSum computes the expected product. It uses gnark-crypto, because the workers run the same kernel as this process.
+func (c *Check) PairSum(key *pairing.Fixed) {
+	c.expected = new(key.PairReference(new(bls12381.G1Affine).FromJacobian(&c.sum)))
 }
 
-// RunTest reports whether the values pass test. It may be called once for each.
-func (c *Check) RunTest(test int) bool {
-	return c.missingCount.Load() == 0 && c.products.computeProduct(test) == c.expected[test]
+// RunTest tests whether the product of the values under one digit of their weights is in GT. It may be called once for each test.
+func (c *Check) RunTest(test int) {
+	byDigit, bySign := c.products.computeProducts(test)
+	product := divideByConjugate(&byDigit)
+	if product.IsInSubGroup() && (c.digits[test].width <= maxPlainWidth || divideByConjugate(&bySign).IsInSubGroup()) {
+		c.results[test] = product
+	}
+}
+
+// divideByConjugate returns the value that f stands for. No factor of f is 0. If f were, the result would be 0 too, which equals no pairing.
+func divideByConjugate(f *bls12381.GT) *bls12381.GT {
+	return f.Div(f, new(bls12381.GT).Conjugate(f))
+}
+
+// HasPassed returns the verdict.
+func (c *Check) HasPassed() bool {
+	if c.missingCount.Load() != 0 || slices.Contains(c.results, nil) {
+		return false
+	}
+	product := *c.results[len(c.results)-1]
+	for test, result := range slices.Backward(c.results[:len(c.results)-1]) {
+		for range c.digits[test].width {
+			product.CyclotomicSquare(&product)
+		}
+		product.Mul(&product, result)
+	}
+	return product == *c.expected
 }

@@ -2,6 +2,7 @@ package batchcheck
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/big"
 	"slices"
 	"testing"
@@ -41,19 +42,35 @@ func (f *fixture) addValues(check *Check, terms []Term, encoded []byte) {
 	}
 }
 
-func (f *fixture) listPassedTests(check *Check) (passedTests []int) {
-	for test := range TestCount {
-		if check.PairSum(test, f.key); check.RunTest(test) {
-			passedTests = append(passedTests, test)
+func (f *fixture) listFailedTests(check *Check) (failedTests []int) {
+	check.PairSum(f.key)
+	for test := range check.digits {
+		if check.RunTest(test); check.results[test] == nil {
+			failedTests = append(failedTests, test)
 		}
 	}
-	return passedTests
+	return failedTests
 }
 
-func (f *fixture) runCheck(encoded []byte) (passedCount int) {
-	check := New()
+func (f *fixture) runCheck(check *Check, encoded []byte) (hasPassed bool) {
 	f.addValues(check, check.AddPoints(f.points), encoded)
-	return len(f.listPassedTests(check))
+	f.listFailedTests(check)
+	return check.HasPassed()
+}
+
+// valueCounts has a count for each result of chooseTestCount.
+var valueCounts = []int{0, 1 << 13, 1 << 16}
+
+func newCheck(valueCount int) *Check {
+	check := New()
+	check.Start(valueCount)
+	return check
+}
+
+// getValue returns the number that d stands for in weights.
+func getValue(d digit, weights curve.Weights) *big.Int {
+	value := new(big.Int).SetUint64(binary.LittleEndian.Uint64(weights[:]) >> d.offset & (1<<d.width - 1))
+	return value.Lsh(value, 1).Sub(value, new(big.Int).SetUint64(1<<d.width-1))
 }
 
 // forEachArithmetic calls run with every kernel that this CPU supports, and with gnark-crypto.
@@ -92,6 +109,36 @@ func TestWeightsDifferModuloEveryOrder(t *testing.T) {
 	}
 }
 
+// IsInSubGroup tests z^p = z^x, for the seed x.
+func TestOnlyGTPassesTheMembershipTest(t *testing.T) {
+	exponent := new(big.Int).Add(fp.Modulus(), new(big.Int).SetUint64(0xd201000000010000))
+	require.Equal(t, fr.Modulus(), exponent.GCD(nil, nil, exponent, getCyclotomicOrder()))
+}
+
+// The tests see a digit modulo 4513, and the sign of a wide one. Any two values must differ in that.
+func TestDigitsPartitionTheWeightAndDifferModuloTheSmallestOrder(t *testing.T) {
+	for count := minTestCount; count <= maxTestCount; count++ {
+		offset := 0
+		for _, d := range splitWeight(count) {
+			require.Equal(t, offset, d.offset)
+			offset += d.width
+			seen := map[[2]int]bool{}
+			for bits := range uint64(1) << d.width {
+				weights := curve.Weights(binary.LittleEndian.AppendUint64(nil, bits<<d.offset|^((1<<d.width-1)<<d.offset)))
+				j, isNegative := d.getBucket(&weights)
+				value := (2*j + 1) * (1 - 2*isNegative)
+				require.Equal(t, getValue(d, weights).Int64(), int64(value))
+				if d.width <= maxPlainWidth {
+					isNegative = 0
+				}
+				seen[[2]int{(value + 2*smallestOrder) % smallestOrder, isNegative}] = true
+			}
+			require.Len(t, seen, 1<<d.width)
+		}
+		require.Equal(t, 64, offset)
+	}
+}
+
 func TestWeightsAreFreshAndUseEveryValue(t *testing.T) {
 	points := make([]bls12381.G1Affine, 4096)
 	distinct, used := map[curve.Weights]bool{}, map[[2]int]bool{}
@@ -102,7 +149,7 @@ func TestWeightsAreFreshAndUseEveryValue(t *testing.T) {
 		}
 	}
 	require.Len(t, distinct, 2*len(points))
-	require.Len(t, used, TestCount*256) // This fails with a probability below 10⁻¹⁰.
+	require.Len(t, used, weightSize*256) // This fails with a probability below 10⁻¹⁰.
 }
 
 func TestCorrectValuesPass(t *testing.T) {
@@ -113,7 +160,9 @@ func TestCorrectValuesPass(t *testing.T) {
 			f.key.Pair(f.points[:3], f.values[:3]) // The value of the identity stays arbitrary.
 		}
 		forEachArithmetic(func(name string) {
-			require.Equal(t, TestCount, f.runCheck(pairing.CompressValues(nil, f.values)), "%s with %d values", name, count)
+			for _, valueCount := range valueCounts {
+				require.True(t, f.runCheck(newCheck(valueCount), pairing.CompressValues(nil, f.values)), "%s with %d values", name, count)
+			}
 		})
 	}
 }
@@ -128,15 +177,16 @@ func TestProductsEqualThoseOfTheDecompressedValues(t *testing.T) {
 	f.points[3] = bls12381.G1Affine{}
 	clear(encoded[5*pairing.ValueSize:][:pairing.ValueSize])
 	forEachArithmetic(func(name string) {
-		check, values := New(), make([]bls12381.GT, BatchSize)
+		check, values := newCheck(0), make([]bls12381.GT, BatchSize)
 		terms := check.AddPoints(f.points)
 		check.AddValues(terms, encoded, values)
-		for test := range TestCount {
+		for test, d := range check.digits {
 			expected := new(bls12381.GT).SetOne()
 			for i, term := range terms {
-				expected.Mul(expected, new(bls12381.GT).Exp(values[i], big.NewInt(2*int64(term.weights[test])-255)))
+				expected.Mul(expected, new(bls12381.GT).Exp(values[i], getValue(d, term.weights)))
 			}
-			require.Equal(t, *expected, check.products.computeProduct(test), "%s: test %d", name, test)
+			product, _ := check.products.computeProducts(test)
+			require.Equal(t, expected, divideByConjugate(&product), "%s: test %d", name, test)
 		}
 	})
 }
@@ -166,28 +216,72 @@ func TestWrongValuesFail(t *testing.T) {
 	new(big.Int).Add(new(big.Int).SetBytes(correct[:fp.Bytes]), fp.Modulus()).FillBytes(lies["correct value with b0 + p"][:fp.Bytes])
 	forEachArithmetic(func(arithmeticName string) {
 		for name, encoded := range lies {
-			require.Less(t, f.runCheck(encoded), TestCount-2, "%s: %s", arithmeticName, name)
+			for _, valueCount := range valueCounts {
+				require.False(t, f.runCheck(newCheck(valueCount), encoded), "%s with %d values: %s", arithmeticName, valueCount, name)
+			}
 		}
 	})
 }
 
-// A worker that knew the weights could cancel its errors. That the forgery passes this test and fails the check shows
-// that each test compares the weighted product, and has its own weights.
+// forge sends two wrong values whose errors, powers of base, cancel under the bits of d. A worker that knew the weights could.
+func (f *fixture) forge(check *Check, base *bls12381.GT, d digit) (failedTests []int) {
+	terms, values := check.AddPoints(f.points), slices.Clone(f.values)
+	for i := 0; i < len(values); i += 2 {
+		values[i].Mul(&values[i], new(bls12381.GT).Exp(*base, getValue(d, terms[i+1].weights)))
+		values[i+1].Div(&values[i+1], new(bls12381.GT).Exp(*base, getValue(d, terms[i].weights)))
+	}
+	f.addValues(check, terms, pairing.CompressValues(nil, values))
+	return f.listFailedTests(check)
+}
+
+// That the forgery passes its test and fails the check shows that each test has the weighted product, and bits of its own.
 func TestAForgeryForOneTestFailsTheOthers(t *testing.T) {
 	f, small := newFixture(2), newElementOfOrder(big.NewInt(smallestOrder))
-	for test := range TestCount {
-		check, values := New(), slices.Clone(f.values)
-		terms := check.AddPoints(f.points)
-		getError := func(other Term) *bls12381.GT {
-			return new(bls12381.GT).Exp(*small, big.NewInt(2*int64(other.weights[test])-255))
+	for _, valueCount := range valueCounts {
+		for test, d := range newCheck(valueCount).digits {
+			check := newCheck(valueCount)
+			if failedTests := f.forge(check, small, d); d.width <= maxPlainWidth {
+				require.NotContains(t, failedTests, test)
+			}
+			require.False(t, check.HasPassed())
 		}
-		values[0].Mul(&values[0], getError(terms[1]))
-		values[1].Div(&values[1], getError(terms[0]))
-		f.addValues(check, terms, pairing.CompressValues(nil, values))
-		passedTests := f.listPassedTests(check)
-		require.Contains(t, passedTests, test)
-		require.Less(t, len(passedTests), TestCount-2)
 	}
+}
+
+func TestEachPartOfTheCheckStopsAForgeryThatPassesTheOther(t *testing.T) {
+	f, small, weight := newFixture(2), newElementOfOrder(big.NewInt(smallestOrder)), digit{0, 64}
+	forEachArithmetic(func(name string) {
+		for _, valueCount := range valueCounts {
+			check := newCheck(valueCount)
+			require.Empty(t, f.forge(check, &f.values[0], weight), name)
+			require.True(t, check.HasPassed(), "%s: the pairing must see exactly the 64-bit weights", name)
+
+			check = newCheck(valueCount)
+			require.NotEmpty(t, f.forge(check, small, weight), name)
+			require.False(t, check.HasPassed(), name)
+
+			check = newCheck(valueCount)
+			require.Empty(t, f.forge(check, &f.values[0], digit{0, 48}), name)
+			require.False(t, check.HasPassed(), name)
+		}
+	})
+}
+
+// An error of order 4513 vanishes under the digit 4513, which a digit of 13 bits can be.
+func TestTheSignOfAWideDigitHasItsOwnTest(t *testing.T) {
+	f := newFixture(1)
+	f.values[0].Mul(&f.values[0], newElementOfOrder(big.NewInt(smallestOrder)))
+	forEachArithmetic(func(name string) {
+		check := newCheck(1 << 16)
+		terms, bits := check.AddPoints(f.points), uint64(0)
+		for _, d := range check.digits {
+			bits |= (smallestOrder + 1<<13 - 1) / 2 & (1<<d.width - 1) << d.offset
+		}
+		binary.LittleEndian.PutUint64(terms[0].weights[:], bits)
+		require.Equal(t, int64(smallestOrder), getValue(check.digits[1], terms[0].weights).Int64())
+		f.addValues(check, terms, pairing.CompressValues(nil, f.values))
+		require.Len(t, f.listFailedTests(check), minTestCount, name)
+	})
 }
 
 func BenchmarkCheck(b *testing.B) {
@@ -199,16 +293,16 @@ func BenchmarkCheck(b *testing.B) {
 		}
 	})
 	forEachArithmetic(func(name string) {
-		check := New()
+		check := newCheck(0)
 		terms := check.AddPoints(slices.Repeat(f.points, 100))
 		b.Run(name+"/AddValues of 64", func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				check.AddValues(terms[i%100*BatchSize:][:BatchSize], encoded, f.values)
 			}
 		})
-		b.Run(name+"/product of one test", func(b *testing.B) {
+		b.Run(name+"/RunTest", func(b *testing.B) {
 			for b.Loop() {
-				check.products.computeProduct(0)
+				check.RunTest(0)
 			}
 		})
 	})

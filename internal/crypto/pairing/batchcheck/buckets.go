@@ -10,27 +10,21 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
 )
 
-// Bucket j of a test is the product of the values with the weight 2j + 1, and of the inverses
-// of those with the opposite weight. So a value costs one multiplication in each test.
+// Bucket j of a test is the product of the values with the digit 2j + 1, and of the inverses
+// of those with the opposite digit. So a value costs one multiplication in each test.
 //
 // A bucket holds an element f of Fp12 that stands for f / conjugate(f). That map preserves products, and ignores factors
 // in Fp6. It takes b + w³ to the value with the parameter b, and −b + w³ to its inverse, and those factors are sparse.
-const (
-	bucketCount = 128
-	// laneCount multiplications run at once, and must be independent.
-	laneCount = pairing.BatchSize
-	// computeProduct gives each lane 2^runBits consecutive buckets.
-	runBits   = 4
-	runLength = bucketCount / laneCount
-)
+
+// laneCount multiplications run at once, and must be independent.
+const laneCount = pairing.BatchSize
 
 // products computes each test's product of weighted values.
 type products interface {
-	allocate()
 	// addValues adds the value with parameters[i] under the weights of terms[i], for each i in indexes.
 	addValues(terms []Term, parameters []bls12381.E6, indexes []int)
-	// computeProduct overwrites the buckets of test.
-	computeProduct(test int) bls12381.GT
+	// computeProducts releases the buckets of test. Its results stand for the products under the digits and under their signs.
+	computeProducts(test int) (byDigit, bySign bls12381.GT)
 }
 
 // arithmetic multiplies elements of Fp12 in the form V, and has parameters in the form P. Its functions are those of kernel.Kernel.
@@ -39,9 +33,12 @@ type arithmetic[V, P any] struct {
 	unpack        func(z *bls12381.GT, x *V)
 	multiply      func([]kernel.Multiplication[V, V])
 	packBothSigns func(z *[2]P, b *bls12381.E6)
+	setTorus      func(z *V, b *P)
 	multiplyTorus func([]kernel.Multiplication[V, P])
 	// buffers holds values of type *buffer[V, P].
 	buffers sync.Pool
+	// tables holds values of type *table[V], by the width of their digit.
+	tables [maxPlainWidth + 2]sync.Pool
 }
 
 type buffer[V, P any] struct {
@@ -51,7 +48,7 @@ type buffer[V, P any] struct {
 }
 
 // newProducts uses the fastest arithmetic of this process.
-var newProducts = func() func() products {
+var newProducts = func() func([]digit) products {
 	if len(kernel.Supported) == 0 {
 		return newReferenceArithmetic().newProducts
 	}
@@ -60,7 +57,8 @@ var newProducts = func() func() products {
 
 func newKernelArithmetic(k *kernel.Kernel) *arithmetic[kernel.Packed, kernel.Packed6] {
 	return &arithmetic[kernel.Packed, kernel.Packed6]{
-		pack: k.Pack, unpack: k.Unpack, multiply: k.MultiplyPacked, packBothSigns: k.PackBothSigns, multiplyTorus: k.MultiplyTorus,
+		pack: k.Pack, unpack: k.Unpack, multiply: k.MultiplyPacked, packBothSigns: k.PackBothSigns,
+		setTorus: k.SetTorus, multiplyTorus: k.MultiplyTorus,
 	}
 }
 
@@ -76,10 +74,14 @@ func newReferenceArithmetic() *arithmetic[bls12381.GT, bls12381.GT] {
 		z[0].C1.B1.SetOne()
 		z[1].Conjugate(&z[0])
 	}
-	return &arithmetic[bls12381.GT, bls12381.GT]{pack: assign, unpack: assign, multiply: multiply, packBothSigns: packBothSigns, multiplyTorus: multiply}
+	return &arithmetic[bls12381.GT, bls12381.GT]{
+		pack: assign, unpack: assign, multiply: multiply, packBothSigns: packBothSigns, setTorus: assign, multiplyTorus: multiply,
+	}
 }
 
-func (a *arithmetic[V, P]) newProducts() products { return &bucketProducts[V, P]{arithmetic: a} }
+func (a *arithmetic[V, P]) newProducts(digits []digit) products {
+	return &bucketProducts[V, P]{arithmetic: a, digits: digits}
+}
 
 func (a *arithmetic[V, P]) getBuffer() *buffer[V, P] {
 	if pooled, found := a.buffers.Get().(*buffer[V, P]); found {
@@ -88,30 +90,33 @@ func (a *arithmetic[V, P]) getBuffer() *buffer[V, P] {
 	return &buffer[V, P]{factors: new([BatchSize][2]P)}
 }
 
+// table holds the buckets of one test.
+type table[V any] struct {
+	buckets []V
+	// A bucket that is not used stands for 1, whatever it holds.
+	isUsed []bool
+}
+
 // bucketProducts shares one set of buckets between all threads. With a set
 // for each, the work after the last value would grow with their number.
 type bucketProducts[V, P any] struct {
 	*arithmetic[V, P]
-	mutexes [TestCount]sync.Mutex
-	buckets [TestCount][]V
+	digits      []digit
+	mutexes     [maxTestCount]sync.Mutex
+	tablesInUse [maxTestCount]*table[V]
 }
 
-// getBuckets allocates on first use, because a small round is opened without its check. It requires the mutex of test.
-func (p *bucketProducts[V, P]) getBuckets(test int) []V {
-	if p.buckets[test] == nil {
-		one := make([]V, 1)
-		p.pack(&one[0], new(bls12381.GT).SetOne())
-		p.buckets[test] = slices.Repeat(one, bucketCount)
+// getTable requires the mutex of test.
+func (p *bucketProducts[V, P]) getTable(test int) *table[V] {
+	if d := p.digits[test]; p.tablesInUse[test] == nil {
+		t, found := p.tables[d.width].Get().(*table[V])
+		if !found {
+			t = &table[V]{make([]V, d.getBucketCount()), make([]bool, d.getBucketCount())}
+		}
+		clear(t.isUsed)
+		p.tablesInUse[test] = t
 	}
-	return p.buckets[test]
-}
-
-func (p *bucketProducts[V, P]) allocate() {
-	for test := range TestCount {
-		p.mutexes[test].Lock()
-		p.getBuckets(test)
-		p.mutexes[test].Unlock()
-	}
+	return p.tablesInUse[test]
 }
 
 func (p *bucketProducts[V, P]) addValues(terms []Term, parameters []bls12381.E6, indexes []int) {
@@ -120,7 +125,7 @@ func (p *bucketProducts[V, P]) addValues(terms []Term, parameters []bls12381.E6,
 	for _, index := range indexes {
 		p.packBothSigns(&b.factors[index], &parameters[index])
 	}
-	for pendingTests := appendIndexes(make([]int, 0, TestCount), TestCount); len(pendingTests) > 0; {
+	for pendingTests := appendIndexes(make([]int, 0, maxTestCount), len(p.digits)); len(pendingTests) > 0; {
 		// A thread waits only if all the tests that it still needs are taken.
 		position := slices.IndexFunc(pendingTests, func(test int) bool { return p.mutexes[test].TryLock() })
 		if position < 0 {
@@ -143,59 +148,68 @@ func appendIndexes(indexes []int, count int) []int {
 
 // addToBuckets fills the lanes with the first pending values that have different buckets, until none is left.
 func (p *bucketProducts[V, P]) addToBuckets(test int, terms []Term, indexes []int, b *buffer[V, P]) {
-	buckets := p.getBuckets(test)
+	t := p.getTable(test)
 	for pending := append(make([]int, 0, BatchSize), indexes...); len(pending) > 0; {
-		var isTaken [bucketCount]bool
-		count := 0
-		for position := 0; position < len(pending) && count < laneCount; position++ {
+		takenBuckets, doneCount := make([]int, 0, laneCount), 0
+		for position := 0; position < len(pending) && len(takenBuckets) < laneCount; position++ {
 			index := pending[position]
-			weight, factor := 2*int(terms[index].weights[test])-255, &b.factors[index][0]
-			if weight < 0 {
-				weight, factor = -weight, &b.factors[index][1]
+			j, isNegative := p.digits[test].getBucket(&terms[index].weights)
+			switch factor := &b.factors[index][isNegative]; {
+			case !t.isUsed[j]:
+				t.isUsed[j] = true
+				p.setTorus(&t.buckets[j], factor)
+			case slices.Contains(takenBuckets, j):
+				continue
+			default:
+				b.lanes[len(takenBuckets)] = kernel.Multiplication[V, P]{Product: &t.buckets[j], Factor: factor}
+				takenBuckets = append(takenBuckets, j)
 			}
-			if bucket := weight / 2; !isTaken[bucket] {
-				isTaken[bucket] = true
-				b.lanes[count] = kernel.Multiplication[V, P]{Product: &buckets[bucket], Factor: factor}
-				pending[position] = pending[count]
-				count++
-			}
+			pending[position] = pending[doneCount]
+			doneCount++
 		}
-		p.multiplyTorus(b.lanes[:count])
-		pending = pending[count:]
+		p.multiplyTorus(b.lanes[:len(takenBuckets)])
+		pending = pending[doneCount:]
 	}
 }
 
-func (p *bucketProducts[V, P]) computeProduct(test int) bls12381.GT {
+func (p *bucketProducts[V, P]) computeProducts(test int) (byDigit, bySign bls12381.GT) {
 	p.mutexes[test].Lock()
 	defer p.mutexes[test].Unlock()
-	buckets, lanes := p.getBuckets(test), make([]kernel.Multiplication[V, V], laneCount)
-	// A first pass of suffix products leaves the product of a run in its bucket 0.
-	// A second leaves in bucket 1 the product of each bucket to the power of its offset.
+	t, one := p.getTable(test), new(V)
+	p.tablesInUse[test] = nil
+	defer p.tables[p.digits[test].width].Put(t)
+	p.pack(one, bySign.SetOne())
+	for j, isUsed := range t.isUsed {
+		if !isUsed {
+			t.buckets[j] = *one
+		}
+	}
+	// Each lane has a run of consecutive buckets. A first pass of suffix products leaves the product of a run
+	// in its bucket 0. A second leaves in bucket 1 the product of each bucket to the power of its offset.
+	runLength, lanes := len(t.buckets)/laneCount, make([]kernel.Multiplication[V, V], laneCount)
 	for lastOffset := range 2 {
 		for offset := runLength - 2; offset >= lastOffset; offset-- {
 			for lane := range lanes {
-				run := buckets[lane*runLength:]
+				run := t.buckets[lane*runLength:]
 				lanes[lane] = kernel.Multiplication[V, V]{Product: &run[offset], Factor: &run[offset+1]}
 			}
 			p.multiply(lanes)
 		}
 	}
-	// The weight of a bucket is 2·(runLength·lane + offset) + 1.
-	var total, byLane, byOffset, value bls12381.GT
-	total.SetOne()
+	// The digit of a bucket is 2·(runLength·lane + offset) + 1.
+	var byLane, byOffset, value bls12381.GT
 	byLane.SetOne()
 	byOffset.SetOne()
 	for lane := laneCount - 1; lane >= 0; lane-- {
-		byLane.Mul(&byLane, &total)
-		p.unpack(&value, &buckets[lane*runLength])
-		total.Mul(&total, &value)
-		p.unpack(&value, &buckets[lane*runLength+1])
+		byLane.Mul(&byLane, &bySign)
+		p.unpack(&value, &t.buckets[lane*runLength])
+		bySign.Mul(&bySign, &value)
+		p.unpack(&value, &t.buckets[lane*runLength+1])
 		byOffset.Mul(&byOffset, &value)
 	}
-	for range runBits {
+	for power := 1; power < runLength; power *= 2 {
 		byLane.Square(&byLane)
 	}
-	value.Mul(&byLane, &byOffset).Square(&value).Mul(&value, &total)
-	// No factor is 0. If value were, the result would be 0 too, which equals no pairing.
-	return *value.Div(&value, new(bls12381.GT).Conjugate(&value))
+	byDigit.Mul(&byLane, &byOffset).Square(&byDigit).Mul(&byDigit, &bySign)
+	return byDigit, bySign
 }

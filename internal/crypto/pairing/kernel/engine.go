@@ -119,6 +119,7 @@ func (e *engine[E]) register() {
 			m.multiplyPacked(multiplications)
 		},
 		PackBothSigns: e.packBothSigns,
+		SetTorus:      e.setTorus,
 		MultiplyTorus: func(multiplications []Multiplication[Packed, Packed6]) {
 			m := packedMultipliers.Get().(*packedMultiplier[E])
 			defer packedMultipliers.Put(m)

@@ -98,6 +98,9 @@ type Kernel struct {
 	// PackBothSigns sets z to b and −b.
 	PackBothSigns func(z *[2]Packed6, b *bls12381.E6)
 
+	// SetTorus sets z to b + w³.
+	SetTorus func(z *Packed, b *Packed6)
+
 	// MultiplyTorus is MultiplyPacked in which a Factor b stands for 4·(b + w³). It takes 30 products in Fp instead of 54.
 	MultiplyTorus func(multiplications []Multiplication[Packed, Packed6])
 }

@@ -35,6 +35,11 @@ func (c *converter) packBothSigns(z *[2]Packed6, b *bls12381.E6) {
 	}
 }
 
+func (c *converter) setTorus(z *Packed, b *Packed6) {
+	*z = Packed{0: b[0], 1: b[1], 4: b[2], 5: b[3], 8: b[4], 9: b[5]}
+	c.packLimbs(&z[6], c.oneLimbs, 1)
+}
+
 func (c *converter) unpack(z *bls12381.GT, x *Packed) {
 	for i, coefficient := range getCoefficients(z) {
 		coefficient.A0, coefficient.A1 = c.unpackElement(&x[2*i]), c.unpackElement(&x[2*i+1])

@@ -1,0 +1,51 @@
+package batchcheck
+
+import (
+	"encoding/binary"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
+)
+
+const (
+	weightSize = len(curve.Weights{})
+	// maxTestCount and minTestCount give digits of 8 and of at most 13 bits. The 2¹² magnitudes of the latter still differ modulo 4513.
+	minTestCount, maxTestCount = 5, 8
+	// The values of a digit of up to maxPlainWidth bits differ modulo 4513. A wider one needs a test of its sign as well.
+	maxPlainWidth = 12
+)
+
+// digit is a range of the bits of a weight. Their value n stands for the odd number 2n − (2^width − 1), so
+// the weight with the little-endian value B, which is 2B − (2⁶⁴ − 1), is the sum of 2^offset times its digits.
+type digit struct{ offset, width int }
+
+// chooseTestCount trades a multiplication for each value and test against two for each bucket, which
+// follow the last value. From each threshold on, the wider digits give an earlier verdict on eight busy threads.
+func chooseTestCount(valueCount int) int {
+	switch {
+	case valueCount >= 1<<16:
+		return minTestCount
+	case valueCount >= 1<<13:
+		return minTestCount + 1
+	default:
+		return maxTestCount
+	}
+}
+
+// splitWeight returns digits of nearly equal width that have each bit of a weight once, least significant first.
+func splitWeight(count int) []digit {
+	digits, offset := make([]digit, count), 0
+	for i := range digits {
+		digits[i] = digit{offset, (8*weightSize - offset) / (count - i)}
+		offset += digits[i].width
+	}
+	return digits
+}
+
+func (d digit) getBucketCount() int { return 1 << (d.width - 1) }
+
+// getBucket returns j and the sign for which the digit of weights is ±(2j + 1). isNegative is 0 or 1.
+func (d digit) getBucket(weights *curve.Weights) (j, isNegative int) {
+	bits := int(binary.LittleEndian.Uint64(weights[:]) >> d.offset)
+	isNegative = ^bits >> (d.width - 1) & 1
+	return (bits ^ -isNegative) & (d.getBucketCount() - 1), isNegative
+}
