@@ -28,7 +28,7 @@ func (e *Exchange) OpenRound(ctx context.Context, round network.Round) (*OpenedR
 	return early.addRelease(ctx)
 }
 
-// openRound either calls deliver once or fails.
+// openRound either calls deliver once or fails. It returns errSuspended only if throttle allows that.
 func (e *Exchange) openRound(ctx context.Context, scope bidScope, round network.Round, throttle *throttle, deliver func(*EarlyRound)) error {
 	ctx, cancel := e.client.bindContext(ctx)
 	defer cancel()
@@ -48,8 +48,8 @@ func (e *Exchange) openRound(ctx context.Context, scope bidScope, round network.
 			gateways = e.client.bulkNodes.listGateways()[:1]
 		}
 		err := newOpening(e, scope, entry, round, gateways, throttle).run(ctx, lastError, deliver)
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, errSuspended) {
+			return err
 		}
 		restart, isRestart := errors.AsType[restartError](err)
 		if !isRestart && e.mayBeRefusedBySuccessors(ctx, chain, err) {

@@ -51,6 +51,8 @@ type fetcher struct {
 	requestedCount uint64
 	// early holds, by their first index, the ranges that arrived before their predecessors.
 	early map[int]bidRange
+	// ranges are those in the table, which a suspended round keeps.
+	ranges []bidRange
 }
 
 func newFetcher(o *opening) *fetcher {
@@ -151,6 +153,9 @@ func (f *fetcher) addRange(firstIndex int, fetched bidRange) {
 	for next, found := f.early[len(table.bids)]; found; next, found = f.early[len(table.bids)] {
 		delete(f.early, len(table.bids))
 		table.appendRange(next)
+		if !f.opening.throttle.isTurnNear() {
+			f.ranges = append(f.ranges, next)
+		}
 	}
 }
 

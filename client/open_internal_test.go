@@ -19,7 +19,7 @@ func TestLaterRoundsShareAByteBudget(t *testing.T) {
 			round.isLive.Store(isLive)
 			pending = append(pending, round)
 		}
-		divideAllowances(pending)
+		divideAllowances(pending, 0)
 		for index, round := range pending {
 			fetched = append(fetched, min(round.allowance.Load().byteCount/mebibyte, sizes[index]))
 		}
@@ -43,9 +43,9 @@ func TestARoundLearnsAtOnceThatItsTurnIsNear(t *testing.T) {
 			return false
 		}
 	}
-	divideAllowances(pending)
+	divideAllowances(pending, 0)
 	require.False(t, isLastNear())
-	divideAllowances(pending[1:])
+	divideAllowances(pending[1:], 0)
 	require.True(t, isLastNear())
 }
 
@@ -70,7 +70,7 @@ func TestALargeRoundDecodesItsPointsLongBeforeItsTurn(t *testing.T) {
 	}
 	small, large := pending[len(pending)-2], pending[len(pending)-1]
 	large.byteCount.Store(maxWorkingBytes)
-	divideAllowances(pending)
+	divideAllowances(pending, 0)
 	require.False(t, small.allowance.Load().mayDeriveKeys)
 	require.True(t, large.allowance.Load().mayDeriveKeys)
 }

@@ -76,6 +76,8 @@ type opening struct {
 	fetcher *fetcher
 	deriver *deriver
 	table   *bidTable
+	// prepared is what an earlier, suspended opening has left, until this one has taken it.
+	prepared *preparedRound
 	// unwatched lists the gateways that have not been asked about the round.
 	unwatched []*endpoint
 	// bidSet is the first that a gateway has signed, and evidence the first that has an anchor, if any.
@@ -104,6 +106,7 @@ func newOpening(e *Exchange, scope bidScope, entry *network.ScheduleEntry, round
 	o.triggerTime, o.verifier.keyCheck = e.client.genesis.GetTriggerTime(o.keyRound), newLazyVerifier(o.target.PublicKey, keyPreimage)
 	o.isLive = time.Since(o.triggerTime) < time.Second
 	throttle.isLive.Store(o.isLive)
+	o.prepared, throttle.prepared = throttle.prepared, nil
 	if o.isLive {
 		e.client.distances.requestMeasurement()
 	}
@@ -146,8 +149,8 @@ func (o *opening) sendEvent(ctx context.Context, handle func() error) {
 }
 
 // run either calls deliver once and then waits for the release, or fails. lastError is what ended the preceding attempt.
-func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyRound)) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (o *opening) run(parent context.Context, lastError error, deliver func(*EarlyRound)) error {
+	ctx, cancel := context.WithCancel(parent)
 	defer o.tasks.Wait()
 	defer cancel()
 	defer o.deriver.job.scheduler.LeaveSharedQueues()
@@ -158,8 +161,13 @@ func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyR
 	if o.scope.auction == nil {
 		o.tasks.Go(func() { o.supplyOverdueRelease(ctx) })
 	}
-	if err := o.handleEvents(ctx, o.canDeliver); err != nil {
+	if err := o.handleEvents(ctx, func() bool { return o.canDeliver() || o.canSuspend() }); err != nil {
 		return err
+	}
+	if !o.canDeliver() {
+		cancel()
+		o.tasks.Wait()
+		return o.suspend(parent)
 	}
 	early := o.createResult()
 	defer close(early.watchEnded)
@@ -212,9 +220,11 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 	if delay := o.getPreparationDelay(); delay > 0 {
 		return delay
 	}
-	o.fetcher.addParts(ctx, allowed.byteCount)
-	hasAllBids := o.bidSet != nil && o.bidSet.BidCount == uint64(len(o.table.bids))
-	if allowed.mayDeriveKeys {
+	if o.resumeBids() {
+		o.fetcher.addParts(ctx, allowed.byteCount)
+	}
+	hasAllBids := o.hasAllBids()
+	if allowed.mayDeriveKeys && o.resumeKeys(ctx) {
 		o.deriver.addFetchedBids(ctx, hasAllBids)
 	}
 	// An urgent round's requests go ahead of the workers' queues, and those without a round key are in none.
@@ -257,19 +267,24 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 func (o *opening) checkBids(ctx context.Context) {
 	bids := newDecryptedBids(o.table)
 	o.sendEvent(ctx, func() error { o.bids = bids; return nil })
-	tree := o.table.buildTree()
-	computed, duplicateError := tree.ComputeBidSet(o.target.Round), tree.CheckDistinct(o.target.Round)
-	o.sendEvent(ctx, func() error {
-		if computed != o.bidSet.BidSet {
-			return newConflictError("the fetched bids have the root %s and the order hash %s, but gateway %s signed %s and %s",
-				computed.Root, computed.OrderHash, o.bidSet.Gateway, o.bidSet.Root, o.bidSet.OrderHash)
-		}
-		if duplicateError != nil {
-			return newConflictError("bid set of gateway %s: %w", o.bidSet.Gateway, duplicateError)
-		}
-		o.isChecked = true
-		return nil
-	})
+	err := o.compareBidSet(o.table.buildTree())
+	o.sendEvent(ctx, func() error { o.isChecked = err == nil; return err })
+}
+
+// compareBidSet may run on any goroutine, because bidSet is set only once.
+func (o *opening) compareBidSet(tree *proof.BidTree) error {
+	if computed := tree.ComputeBidSet(o.target.Round); computed != o.bidSet.BidSet {
+		return newConflictError("the fetched bids have the root %s and the order hash %s, but gateway %s signed %s and %s",
+			computed.Root, computed.OrderHash, o.bidSet.Gateway, o.bidSet.Root, o.bidSet.OrderHash)
+	}
+	if err := tree.CheckDistinct(o.target.Round); err != nil {
+		return newConflictError("bid set of gateway %s: %w", o.bidSet.Gateway, err)
+	}
+	return nil
+}
+
+func (o *opening) hasAllBids() bool {
+	return o.bidSet != nil && o.bidSet.BidCount == uint64(len(o.table.bids))
 }
 
 func (o *opening) finishDecryption(ctx context.Context) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"math"
 	"sync"
@@ -32,9 +33,11 @@ const (
 type allowance struct {
 	byteCount     uint64
 	mayDeriveKeys bool
+	// maySuspend is set during an outage, for a round that is due. See open_suspend.go.
+	maySuspend bool
 }
 
-var unlimited = allowance{math.MaxUint64, true}
+var unlimited = allowance{byteCount: math.MaxUint64, mayDeriveKeys: true}
 
 // throttle connects a round's opening with the loop that divides the memory between rounds.
 type throttle struct {
@@ -46,6 +49,8 @@ type throttle struct {
 	// The opening reports these.
 	byteCount        atomic.Uint64
 	isLive, isKeySet atomic.Bool
+	// prepared belongs to the round's goroutine, and to the loop while the round is suspended.
+	prepared *preparedRound
 }
 
 func newThrottle(initial allowance) *throttle {
@@ -67,6 +72,15 @@ func (t *throttle) setAllowance(next allowance) {
 	}
 }
 
+func (t *throttle) isTurnNear() bool {
+	select {
+	case <-t.turnIsNear:
+		return true
+	default:
+		return false
+	}
+}
+
 func (t *throttle) isOldest() bool { return *t.allowance.Load() == unlimited }
 
 // pendingRound is a round of OpenRounds that has not been yielded.
@@ -75,6 +89,11 @@ type pendingRound struct {
 	done   chan struct{}
 	opened *EarlyRound
 	err    error
+	// hasSuspended is set once the round's goroutine has left throttle.prepared.
+	hasSuspended atomic.Bool
+	// The fields below belong to the loop. A round is suspended at most once.
+	round                              network.Round
+	maySuspend, isSuspended, isResumed bool
 }
 
 // OpenRounds yields every round from first on, in order and without holes,
@@ -108,42 +127,32 @@ func streamRounds(ctx context.Context, genesis *network.Genesis, first network.R
 		ctx, cancel := context.WithCancel(ctx)
 		defer requests.Wait()
 		defer cancel()
-		var pending []*pendingRound
-		next := first
-		startNext := func() {
-			round, started := next, &pendingRound{throttle: newThrottle(allowance{}), done: make(chan struct{})}
-			requests.Go(func() { openPendingRound(ctx, round, started) })
-			pending, next = append(pending, started), next+1
-		}
+		w := newRoundWindow(genesis, first, func(round network.Round, pending *pendingRound, finish func()) {
+			requests.Go(func() {
+				openPendingRound(ctx, round, pending)
+				finish()
+			})
+		})
 		ticker := time.NewTicker(throttleInterval)
 		defer ticker.Stop()
-		// The window starts small, for a caller that wants only a round or two.
-		for windowSize, hasWaited := 2, false; ; {
-			for len(pending) < windowSize {
-				startNext()
-			}
+		for {
 			// This also follows each yield, because at a period of throttleInterval every tick may find the oldest key set.
-			// The local clock only selects the window, so a wrong one changes no result.
-			last := min(genesis.GetDueRound(time.Now().Add(watchHorizon)), next+workingRoundCount)
-			for hasWaited && !pending[0].isKeySet.Load() && len(pending) < maxWatchedRoundCount && next <= last && pending[0].isLive.Load() {
-				startNext()
-			}
-			divideAllowances(pending)
+			w.updateRounds()
 			select {
-			case <-pending[0].done:
-				oldest := pending[0]
-				pending[0], pending, windowSize = nil, pending[1:], min(windowSize+1, workingRoundCount)
-				if !yield(oldest.opened, oldest.err) || oldest.err != nil {
+			case <-w.pending[0].done:
+				if oldest := w.removeOldest(); !yield(oldest.opened, oldest.err) || oldest.err != nil {
 					return
 				}
+				w.oldestSince = time.Now()
+			case <-w.suspended:
 			case <-ticker.C:
-				hasWaited = true
+				w.hasWaited = true
 			}
 		}
 	}
 }
 
-// openPendingRound closes pending.done once it has the round or a final error.
+// openPendingRound closes pending.done once it has the round or a final error, unless it suspends the round.
 func (e *Exchange) openPendingRound(ctx context.Context, round network.Round, pending *pendingRound) {
 	for {
 		wasOldest := pending.isOldest()
@@ -151,7 +160,7 @@ func (e *Exchange) openPendingRound(ctx context.Context, round network.Round, pe
 			pending.opened = opened
 			close(pending.done)
 		})
-		if err == nil {
+		if err == nil || errors.Is(err, errSuspended) {
 			return
 		}
 		// An attempt that began ahead of the round's turn may have counted refusals whose cause has passed, so it does not end the sequence.
@@ -160,25 +169,5 @@ func (e *Exchange) openPendingRound(ctx context.Context, round network.Round, pe
 			close(pending.done)
 			return
 		}
-	}
-}
-
-// divideAllowances lets the oldest round do anything, and gives the later ones the budget in order.
-func divideAllowances(pending []*pendingRound) {
-	pending[0].setAllowance(unlimited)
-	var usedBytes uint64
-	for index, round := range pending[1:] {
-		budget := uint64(maxReplayBytes)
-		if round.isLive.Load() {
-			// A large oldest round takes up to half of the budget, which bounds the total at 3 GiB.
-			budget = maxPrefetchBytes - min(pending[0].byteCount.Load(), maxPrefetchBytes/2)
-		}
-		// A round gets only a little more than it has, so that the growth of earlier ones does not wake it.
-		size := round.byteCount.Load()
-		neededBytes := (size/maxReplayBytes + 2) * maxReplayBytes
-		// Decoding the points of a large round takes longer than workingRoundCount short periods.
-		mayDeriveKeys := (index+1 < workingRoundCount || size >= maxWorkingBytes) && usedBytes < maxWorkingBytes
-		round.setAllowance(allowance{min(budget-min(usedBytes, budget), neededBytes), mayDeriveKeys})
-		usedBytes += size
 	}
 }

@@ -49,7 +49,7 @@ func (o *opening) startWatches(ctx context.Context) {
 func (o *opening) needsAllGateways() bool {
 	isUnanchored := o.evidence != nil && o.evidence.Anchor == nil
 	isOverdue := o.throttle.isOldest() && o.release == nil
-	return o.isLive || isUnanchored || isOverdue || o.lastError.err != nil || o.fetcher.bidCount > uint64(o.deriver.localLimit)
+	return o.isLive || o.throttle.allowance.Load().maySuspend || isUnanchored || isOverdue || o.lastError.err != nil || o.fetcher.bidCount > uint64(o.deriver.localLimit)
 }
 
 // watchGateway passes what gateway reports of the round to the opening, until it has the summary.

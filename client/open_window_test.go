@@ -7,11 +7,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // The period equals throttleInterval, and every tick falls between a round's key and its delivery.
@@ -38,5 +40,44 @@ func TestLiveStreamFillsItsWindowAlthoughEachTickFindsTheOldestKeySet(t *testing
 				break
 			}
 		}
+	})
+}
+
+// The rounds are large enough to exceed both budgets within the outage.
+func TestALongOutageHasBoundedMemoryAndRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bidCount, byteCount = 10_000, 5 << 20
+		genesis := networktest.New(t, networktest.Options{Period: throttleInterval, GenesisTime: time.Now()}).Genesis
+		keypersReturnAt := time.Now().Add(10 * time.Minute)
+		var runningCount, suspendedCount, keptCount atomic.Int64
+		openPendingRound := func(ctx context.Context, round network.Round, pending *pendingRound) {
+			assert.LessOrEqual(t, runningCount.Add(1), int64(2*maxWatchedRoundCount))
+			defer runningCount.Add(-1)
+			if pending.prepared != nil && pending.prepared.ranges != nil {
+				keptCount.Add(1)
+			}
+			pending.prepared = nil
+			pending.byteCount.Store(byteCount)
+			for time.Now().Before(keypersReturnAt) && ctx.Err() == nil {
+				if allowed := pending.allowance.Load(); allowed.maySuspend && allowed.byteCount >= byteCount && !pending.isTurnNear() {
+					pending.prepared = &preparedRound{set: proof.BidSet{BidCount: bidCount}, byteCount: byteCount, ranges: []bidRange{{}}}
+					suspendedCount.Add(1)
+					return
+				}
+				wakeup.Wait(ctx, pending.changed, time.Until(keypersReturnAt))
+			}
+			pending.opened = &EarlyRound{OpenedRound: OpenedRound{Release: network.Release{Round: round}}}
+			close(pending.done)
+		}
+		expected := network.Round(2)
+		for opened, err := range streamRounds(t.Context(), genesis, expected, openPendingRound) {
+			require.NoError(t, err)
+			require.Equal(t, expected, opened.Release.Round)
+			if expected++; expected > 6000 {
+				break
+			}
+		}
+		require.EqualValues(t, maxKeptBytes/(byteCount+bidCount*keptBytesPerBid), keptCount.Load())
+		require.InDelta(t, maxPreparedBytes/(preparedBytesPerRound+bidCount*preparedBytesPerBid), suspendedCount.Load(), maxWatchedRoundCount)
 	})
 }

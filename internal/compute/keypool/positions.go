@@ -16,8 +16,9 @@ import (
 type block struct {
 	first          int
 	encapsulations []byte
-	// getTerms decodes on its first call. A task that needs the terms early so decodes them, and waits for no queued task.
-	getTerms func() ([]batchcheck.Term, []bls12381.G1Affine)
+	// Both compute on their first call. A task that needs a result early so computes it, and waits for no queued task.
+	getPoints func() []bls12381.G1Affine
+	getTerms  func() []batchcheck.Term
 }
 
 func (b block) getEnd() int { return b.first + len(b.encapsulations)/EncapsulationSize }
@@ -38,12 +39,12 @@ type answer struct {
 
 func (a answer) getEnd() int { return a.first + len(a.values)/ValueSize }
 
-func (t *positionTable) addBlock(encapsulations []byte, decode func() ([]batchcheck.Term, []bls12381.G1Affine)) block {
+// addBlock sets the first position of added.
+func (t *positionTable) addBlock(added block) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	added := block{len(t.hasValue), encapsulations, sync.OnceValues(decode)}
+	added.first = len(t.hasValue)
 	t.blocks, t.hasValue = append(t.blocks, added), append(t.hasValue, make([]bool, added.getEnd()-added.first)...)
-	return added
 }
 
 func (t *positionTable) getCount() int {
@@ -90,7 +91,6 @@ func (t *positionTable) listAnswers() ([]answer, error) {
 type batch struct {
 	encapsulations []byte
 	terms          []batchcheck.Term
-	points         []bls12381.G1Affine
 	values         []bls12381.GT
 }
 
@@ -98,26 +98,34 @@ var batches = sync.Pool{New: func() any { return new(batch) }}
 
 // readBatch returns the positions from first to before end. The caller calls release.
 func (t *positionTable) readBatch(first, end int) *batch {
-	t.mutex.Lock()
-	blocks := t.blocks
-	t.mutex.Unlock()
 	b := batches.Get().(*batch)
-	b.encapsulations, b.terms, b.points = b.encapsulations[:0], b.terms[:0], b.points[:0]
-	b.values = slices.Grow(b.values[:0], end-first)[:end-first]
-	index, _ := slices.BinarySearchFunc(blocks, first, func(b block, position int) int { return cmp.Compare(b.getEnd()-1, position) })
-	for ; index < len(blocks) && blocks[index].first < end; index++ {
-		source := blocks[index]
-		from, to := max(first-source.first, 0), min(end, source.getEnd())-source.first
+	b.encapsulations, b.terms, b.values = b.encapsulations[:0], b.terms[:0], slices.Grow(b.values[:0], end-first)[:end-first]
+	t.visitBlocks(first, end, func(source block, from, to int) {
 		b.encapsulations = append(b.encapsulations, source.encapsulations[from*EncapsulationSize:to*EncapsulationSize]...)
-		terms, points := source.getTerms()
-		b.terms, b.points = append(b.terms, terms[from:to]...), append(b.points, points[from:to]...)
-	}
+		b.terms = append(b.terms, source.getTerms()[from:to]...)
+	})
 	return b
 }
 
-func (b *batch) release() { batches.Put(b) }
+func (t *positionTable) listPoints(first, end int) []bls12381.G1Affine {
+	points := make([]bls12381.G1Affine, 0, end-first)
+	t.visitBlocks(first, end, func(source block, from, to int) { points = append(points, source.getPoints()[from:to]...) })
+	return points
+}
 
-func (b *batch) listPoints() []bls12381.G1Affine { return slices.Clone(b.points) }
+// visitBlocks calls visit with the offsets of the positions from first to before end within each of their blocks.
+func (t *positionTable) visitBlocks(first, end int, visit func(source block, from, to int)) {
+	t.mutex.Lock()
+	blocks := t.blocks
+	t.mutex.Unlock()
+	index, _ := slices.BinarySearchFunc(blocks, first, func(b block, position int) int { return cmp.Compare(b.getEnd()-1, position) })
+	for ; index < len(blocks) && blocks[index].first < end; index++ {
+		source := blocks[index]
+		visit(source, max(first-source.first, 0), min(end, source.getEnd())-source.first)
+	}
+}
+
+func (b *batch) release() { batches.Put(b) }
 
 // deriveKey returns the key that follows from b.values[index].
 func (b *batch) deriveKey(target *bid.Target, index int) bid.Key {

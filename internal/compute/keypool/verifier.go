@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -52,7 +53,11 @@ type Correction struct {
 
 // NewVerifier returns a Verifier without positions.
 func (p *Pool) NewVerifier(target bid.Target) *Verifier {
-	v := &Verifier{pool: p, target: target, check: batchcheck.New(), pairingJob: make(chan *Job, 1)}
+	return p.newVerifier(target, batchcheck.New())
+}
+
+func (p *Pool) newVerifier(target bid.Target, check *batchcheck.Check) *Verifier {
+	v := &Verifier{pool: p, target: target, check: check, pairingJob: make(chan *Job, 1)}
 	v.pendingCount.Store(1)
 	return v
 }
@@ -62,11 +67,12 @@ func (v *Verifier) AddEncapsulations(ctx context.Context, priority Priority, enc
 	var added []block
 	for chunk := range slices.Chunk(encapsulations, VerifyBatchSize*EncapsulationSize) {
 		v.pendingCount.Add(1)
-		added = append(added, v.positions.addBlock(chunk, func() ([]batchcheck.Term, []bls12381.G1Affine) {
+		getPoints := sync.OnceValue(func() []bls12381.G1Affine { return decodeEncapsulations(chunk) })
+		added = append(added, block{encapsulations: chunk, getPoints: getPoints, getTerms: sync.OnceValue(func() []batchcheck.Term {
 			defer v.finishPendingStep()
-			points := pairing.DecodeConfirmed(listPoints(chunk, EncapsulationSize))
-			return v.check.AddPoints(points), points
-		}))
+			return v.check.AddPoints(getPoints())
+		})})
+		v.positions.addBlock(added[len(added)-1])
 	}
 	v.pool.StartJob(ctx, priority.forDecoding(), len(added), func(index int) { added[index].getTerms() })
 }
@@ -94,9 +100,7 @@ func (v *Verifier) ComputeValues(ctx context.Context, priority Priority, first, 
 		return nil, err
 	}
 	return v.pool.pairPoints(ctx, priority, count, waitOpener, func(from, to int) []bls12381.G1Affine {
-		b := v.positions.readBatch(first+from, first+to)
-		defer b.release()
-		return b.listPoints()
+		return v.positions.listPoints(first+from, first+to)
 	})
 }
 
@@ -176,7 +180,7 @@ func (v *Verifier) correctAnswers(ctx context.Context, priority Priority, answer
 	check := batchcheck.New()
 	check.Start(len(answers) * VerifyBatchSize)
 	err := processAnswers(func(index int, b *batch) {
-		check.AddValues(check.AddPoints(b.listPoints()), answers[index].values, b.values)
+		check.AddValues(check.AddPoints(v.positions.listPoints(answers[index].first, answers[index].getEnd())), answers[index].values, b.values)
 	})
 	if err != nil {
 		return nil, err
@@ -193,10 +197,11 @@ func (v *Verifier) correctAnswers(ctx context.Context, priority Priority, answer
 
 // recomputeAnswer blames the worker only for a value that differs from the pairing, and never for a failed test alone.
 func (v *Verifier) recomputeAnswer(received answer, b *batch) (corrections []Correction) {
-	v.key.PairConfirmed(b.listPoints(), b.values)
+	points := v.positions.listPoints(received.first, received.getEnd())
+	v.key.PairConfirmed(points, b.values)
 	expected := pairing.CompressValues(nil, b.values)
 	for i := range b.values {
-		if !b.points[i].IsInfinity() && !bytes.Equal(received.values[i*ValueSize:][:ValueSize], expected[i*ValueSize:][:ValueSize]) {
+		if !points[i].IsInfinity() && !bytes.Equal(received.values[i*ValueSize:][:ValueSize], expected[i*ValueSize:][:ValueSize]) {
 			corrections = append(corrections, Correction{Position: received.first + i, Worker: received.worker, Key: b.deriveKey(&v.target, i)})
 		}
 	}

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// maxPreparedLocalKeys is the limit of getLocalLimit for a round that is not live.
+const maxPreparedLocalKeys = minLocalKeys + localKeysPerThread
+
+// errSuspended ends an opening that has left a preparedRound in its throttle.
+var errSuspended = errors.New("the opening is suspended until its turn")
+
+// preparedRound is what OpenRounds keeps of a closed round during an outage, in place of its opening.
+//
+// It is only a cache. The next opening watches the round and compares its bids with the signed set like any other.
+// It takes ranges only if that set is still the same, and keys only for the same encapsulations.
+type preparedRound struct {
+	target    bid.Target
+	set       proof.BidSet
+	byteCount uint64
+	// ranges is nil if the sealed bids did not fit the memory budget.
+	ranges []bidRange
+	keys   *keypool.Preparation
+}
+
+// canSuspend reports whether the opening has fetched all bids, and has never been allowed to do more.
+func (o *opening) canSuspend() bool {
+	return o.throttle.allowance.Load().maySuspend && !o.throttle.isTurnNear() && o.hasAllBids() && o.roundKey.Get() == nil
+}
+
+// suspend does the work that needs no round key, and returns errSuspended. All tasks of the opening must have ended.
+func (o *opening) suspend(ctx context.Context) error {
+	if err := o.compareBidSet(o.table.buildTree()); err != nil {
+		return err
+	}
+	prepare := o.exchange.keyPool.PrepareVerifier
+	if len(o.table.keySources) <= maxPreparedLocalKeys {
+		prepare = o.exchange.keyPool.PrepareLocalRound
+	}
+	// The present time puts this work behind that of every round which has a key.
+	priority := keypool.NewPriority(o.target.Round, false, maxPartKeys, time.Now())
+	keys, err := prepare(ctx, priority, o.table.encodeEncapsulations(o.table.keySources))
+	if err != nil {
+		return err
+	}
+	o.throttle.prepared = &preparedRound{target: o.target, set: o.bidSet.BidSet, ranges: o.fetcher.ranges, keys: keys}
+	for _, kept := range o.fetcher.ranges {
+		o.throttle.prepared.byteCount += uint64(cap(kept.data))
+	}
+	return errSuspended
+}
+
+// resumeBids takes the kept sealed bids of a prepared round, and reports whether the fetcher may request any others.
+func (o *opening) resumeBids() bool {
+	if o.prepared == nil || o.prepared.ranges == nil {
+		return true
+	}
+	if o.bidSet == nil {
+		return false
+	}
+	if o.prepared.target == o.target && o.prepared.set == o.bidSet.BidSet {
+		for _, kept := range o.prepared.ranges {
+			o.fetcher.addRange(len(o.table.bids), kept)
+		}
+		o.fetcher.requestedCount = uint64(len(o.table.bids))
+	}
+	o.prepared.ranges = nil
+	return true
+}
+
+// resumeKeys gives the deriver the work of a prepared round, and reports whether the deriver may continue.
+func (o *opening) resumeKeys(ctx context.Context) bool {
+	if o.prepared == nil {
+		return true
+	}
+	if !o.hasAllBids() {
+		return false
+	}
+	d, count := o.deriver, len(o.table.keySources)
+	d.verifier, d.local = o.exchange.keyPool.Resume(ctx, o.prepared.keys, o.target, o.table.encodeEncapsulations(o.table.keySources))
+	if d.verifier != nil {
+		d.localLimit, d.addedCount = 0, count
+	} else if d.local != nil {
+		d.localLimit = count
+	}
+	o.prepared = nil
+	return true
+}
