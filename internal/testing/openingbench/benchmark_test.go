@@ -24,6 +24,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
@@ -54,6 +55,18 @@ type workload struct {
 	isBacklog bool
 	// startDelay moves the client's start, which is otherwise 2 s before the first bid.
 	startDelay time.Duration
+	// closingRound, if set, has closingBidCount bids, which arrive from the first round on.
+	closingRound, closingBidCount int
+	// keyDuration is a worker's time per value, and linkRate the client's bytes per second. Zero selects a default.
+	keyDuration time.Duration
+	linkRate    rate.Limit
+}
+
+func (load workload) getBidCount(round int) int {
+	if round == load.closingRound {
+		return load.closingBidCount
+	}
+	return load.bidCount
 }
 
 // BenchmarkOneSite opens rounds beside their workers. Use -benchtime 1x. GOGC=100 gives the figures of a Go program.
@@ -96,14 +109,15 @@ func BenchmarkReplay(b *testing.B) {
 
 // startNetwork returns the gateways, and the flags with which the CLI uses the network.
 func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags []string) {
-	m := &mockNetwork{workload: load, rounds: map[uint64]*mockRound{}, link: rate.NewLimiter(100e6, 256<<10)}
-	points := listMultiples(load.bidCount)
+	m := &mockNetwork{workload: load, rounds: map[uint64]*mockRound{}, link: rate.NewLimiter(cmp.Or(load.linkRate, 100e6), 256<<10)}
+	points := listMultiples(max(load.bidCount, load.closingBidCount))
 	m.bidIndexes = make(map[network.G1]uint64, len(points))
 	for index := range points {
 		m.bidIndexes[points[index].Bytes()] = uint64(index)
 	}
 	// The bid keys depend on the genesis time, which is a whole second, so it has to allow for the sealing.
 	sealingDuration := time.Duration(load.roundCount) * (maxRoundSetupTime + time.Duration(load.bidCount/runtime.GOMAXPROCS(0))*maxSealingTime)
+	sealingDuration += time.Duration(load.closingBidCount/runtime.GOMAXPROCS(0)) * maxSealingTime
 	startTime := time.Now().Add(sealingDuration + 2*time.Second).Truncate(time.Second)
 	servers := make([]*httptest.Server, gatewayCount+load.openerCount)
 	for index := range servers {
@@ -127,13 +141,13 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 		},
 	})
 	for round := range uint64(load.roundCount) {
-		m.rounds[round+1] = m.sealRound(b, network.Round(round+1), points)
+		m.rounds[round+1] = m.sealRound(b, network.Round(round+1), points[:load.getBidCount(int(round+1))])
 	}
 	runtime.GC()
 	require.Positive(b, time.Until(startTime), "sealing took longer than %s", sealingDuration)
 	time.Sleep(time.Until(startTime))
 	for index, node := range m.Gateways {
-		gateways = append(gateways, m.startGateway(servers[index], node, index < load.distantGatewayCount))
+		gateways = append(gateways, m.startGateway(b, servers[index], node, index < load.distantGatewayCount))
 	}
 	list := client.OpenerList{Openers: []client.Opener{}}
 	for _, server := range servers[gatewayCount:] {
@@ -151,8 +165,9 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 	return gateways, flags
 }
 
-func (m *mockNetwork) attachWorker(server *httptest.Server, node networktest.Node) *mockWorker {
-	worker, mux := &mockWorker{network: m, node: node, cores: make(chan struct{}, 1)}, http.NewServeMux()
+func (m *mockNetwork) attachWorker(b *testing.B, server *httptest.Server, node networktest.Node) *mockWorker {
+	worker, mux := &mockWorker{network: m, node: node, cores: keypool.New(1)}, http.NewServeMux()
+	go worker.cores.Run(b.Context())
 	options := connect.WithCompression("gzip", nil, nil)
 	mux.Handle(tuvalov1connect.NewNodeServiceHandler(worker, options))
 	mux.Handle(tuvalov1connect.NewScheduleServiceHandler(worker, options))
@@ -162,8 +177,8 @@ func (m *mockNetwork) attachWorker(server *httptest.Server, node networktest.Nod
 	return worker
 }
 
-func (m *mockNetwork) startGateway(server *httptest.Server, node networktest.Node, isDistant bool) *mockWorker {
-	worker := m.attachWorker(server, node)
+func (m *mockNetwork) startGateway(b *testing.B, server *httptest.Server, node networktest.Node, isDistant bool) *mockWorker {
+	worker := m.attachWorker(b, server, node)
 	if isDistant {
 		server.Listener = distantListener{server.Listener, m.lossRate}
 	}
@@ -177,7 +192,7 @@ func (m *mockNetwork) startOpener(b *testing.B, server *httptest.Server) client.
 	key := m.DeriveKey("opener")
 	certificate, err := pinnedtls.CreateCertificate(key)
 	require.NoError(b, err)
-	m.attachWorker(server, networktest.Node{})
+	m.attachWorker(b, server, networktest.Node{})
 	server.EnableHTTP2, server.TLS = true, pinnedtls.CreateConfig(certificate, "", func(network.Identity) bool { return true })
 	server.StartTLS()
 	return client.Opener{URL: server.URL, Identity: network.GetIdentity(key)}

@@ -1,6 +1,7 @@
 package openingbench
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -22,8 +23,10 @@ import (
 
 const (
 	cutoffMargin = 200 * time.Millisecond
-	// keyDuration is that of 8 cores which take 140 µs per pairing.
-	keyDuration = 140 * time.Microsecond / 8
+	// defaultKeyDuration is that of 8 cores which take 140 µs per pairing.
+	defaultKeyDuration = 140 * time.Microsecond / 8
+	// A later round interrupts a request after maxTaskValues, as it does 8 threads.
+	maxTaskValues = 192
 )
 
 // mockNetwork is what its workers share.
@@ -54,8 +57,8 @@ type mockWorker struct {
 	network *mockNetwork
 	node    networktest.Node
 
-	// cores has capacity 1, and admits the waiting requests in order.
-	cores  chan struct{}
+	// cores has one thread, which owns idleAt.
+	cores  *keypool.Pool
 	idleAt time.Time
 	// roundKeys maps a round to a *keypool.KeyFuture that the client's call resolves.
 	roundKeys      sync.Map
@@ -63,18 +66,15 @@ type mockWorker struct {
 }
 
 // spendKeyTime returns once the worker would have computed values and the client's link would have carried them.
-func (w *mockWorker) spendKeyTime(ctx context.Context, values []byte) error {
-	readyAt := time.Now()
-	w.cores <- struct{}{}
-	if ctx.Err() == nil {
+func (w *mockWorker) spendKeyTime(ctx context.Context, round uint64, sequence uint32, values []byte) error {
+	readyAt, count := time.Now(), len(values)/keypool.ValueSize
+	priority := keypool.NewPriority(network.Round(round), !w.network.isBacklog, count, readyAt).WithSequence(sequence)
+	err := w.cores.RunRanges(ctx, priority, count, maxTaskValues, func(first, end int) {
 		// Counting from idleAt keeps the timers' lateness from adding up.
-		w.idleAt = readyAt.Add(max(w.idleAt.Sub(readyAt), 0) + time.Duration(len(values)/keypool.ValueSize)*keyDuration)
-		if !wakeup.Sleep(ctx, time.Until(w.idleAt)) {
-			w.idleAt = time.Now()
-		}
-	}
-	<-w.cores
-	return w.network.link.WaitN(ctx, len(values))
+		w.idleAt = readyAt.Add(max(w.idleAt.Sub(readyAt), 0) + time.Duration(end-first)*cmp.Or(w.network.keyDuration, defaultKeyDuration))
+		time.Sleep(time.Until(w.idleAt))
+	})
+	return cmp.Or(err, w.network.link.WaitN(ctx, len(values)))
 }
 
 func (w *mockWorker) GetStatus(context.Context, *connect.Request[tuvalov1.GetStatusRequest],
@@ -108,15 +108,21 @@ func (w *mockWorker) WatchOpening(ctx context.Context, request *connect.Request[
 		return nil
 	}
 	closedAt := m.Genesis.GetTriggerTime(round.set.Round).Add(m.closeDelay - cutoffMargin)
+	biddingDuration := m.biddingDuration
+	if int(round.set.Round) == m.closingRound {
+		biddingDuration = closedAt.Sub(m.Genesis.GetTriggerTime(1))
+	}
 	sendAt := func(instant time.Time, bidCount uint64, response *tuvalov1.WatchOpeningResponse) {
 		response.BidCount, response.ByteCount, response.ServesPairingValues = bidCount, bidCount*meanSealedSize, true
 		if wakeup.Sleep(ctx, time.Until(instant)) {
 			_ = stream.Send(response) // It fails only once the client has left.
 		}
 	}
-	for elapsed := time.Duration(0); elapsed < m.biddingDuration; elapsed += reportInterval {
-		bidCount := round.set.BidCount * uint64(elapsed) / uint64(m.biddingDuration)
-		sendAt(closedAt.Add(elapsed-m.biddingDuration), bidCount, &tuvalov1.WatchOpeningResponse{})
+	for elapsed := time.Duration(0); elapsed < biddingDuration; elapsed += reportInterval {
+		bidCount := round.set.BidCount * uint64(elapsed) / uint64(biddingDuration)
+		if instant := closedAt.Add(elapsed - biddingDuration); time.Since(instant) < reportInterval {
+			sendAt(instant, bidCount, &tuvalov1.WatchOpeningResponse{})
+		}
 	}
 	root := round.set.GetRoot()
 	root.Sign(w.node.Key, m.Chain.ID, 0)
@@ -153,7 +159,7 @@ func (w *mockWorker) GetPairingValues(ctx context.Context, request *connect.Requ
 		response.Values = append(response.Values, w.network.rounds[round].getValue(index)...)
 	}
 	wakeup.Sleep(ctx, time.Until(w.network.getTriggerTime(round).Add(w.network.keyDelay)))
-	return connect.NewResponse(response), w.spendKeyTime(ctx, response.Values)
+	return connect.NewResponse(response), w.spendKeyTime(ctx, round, request.Msg.GetSequence(), response.Values)
 }
 
 func (w *mockWorker) addRound(round *tuvalov1.OpenerRound) *keypool.KeyFuture {
@@ -180,5 +186,5 @@ func (w *mockWorker) ComputePairingValues(ctx context.Context, request *connect.
 	if _, err := w.addRound(request.Msg.GetRound()).WaitOpener(ctx); err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(response), w.spendKeyTime(ctx, response.Values)
+	return connect.NewResponse(response), w.spendKeyTime(ctx, uint64(round.set.Round), request.Msg.GetSequence(), response.Values)
 }
