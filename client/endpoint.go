@@ -51,7 +51,7 @@ type endpoint struct {
 	auctions      tuvalov1connect.AuctionServiceClient
 	auctionProofs tuvalov1connect.AuctionProofServiceClient
 	transport     *schemeTransport
-	// values is opening with the limit maxValuesResponseSize.
+	// values is opening with the limit maxValuesResponseSize and the decoder unmarshalValues.
 	values tuvalov1connect.OpeningServiceClient
 	// failedAt is the Unix time in nanoseconds of the last failure, or 0 while healthy.
 	failedAt atomic.Int64
@@ -116,7 +116,7 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 	}
 	// Ciphertexts and curve points do not compress, so gzip would only cost time.
 	options := connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseSize), protolimit.ClientOption)
-	valuesLimit := connect.WithReadMaxBytes(maxValuesResponseSize)
+	valuesOptions := connect.WithClientOptions(connect.WithReadMaxBytes(maxValuesResponseSize), protolimit.NewClientOption(unmarshalValues))
 	node := &endpoint{
 		member:      member,
 		transport:   p.httpClient.Transport.(*schemeTransport),
@@ -129,8 +129,8 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 		consumers:   tuvalov1connect.NewConsumerServiceClient(p.httpClient, member.URL, options),
 		exchange:    tuvalov1connect.NewExchangeServiceClient(p.httpClient, member.URL, options),
 		opening:     tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options),
-		opener:      tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options, valuesLimit),
-		values:      tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options, valuesLimit),
+		opener:      tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options, valuesOptions),
+		values:      tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options, valuesOptions),
 		credentials: tuvalov1connect.NewCredentialServiceClient(p.httpClient, member.URL, options),
 		generations: tuvalov1connect.NewGenerationServiceClient(p.httpClient, member.URL, options),
 		rosters:     tuvalov1connect.NewRosterServiceClient(p.httpClient, member.URL, options),

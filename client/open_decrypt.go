@@ -19,13 +19,12 @@ type bidKey struct {
 // decryptedBids decrypts all bids of a round in place. Concurrent calls must be for different bids.
 type decryptedBids struct {
 	heldBids
-	keys   []bidKey
-	opened []OpenedBid
+	resultArrays
 }
 
 // newDecryptedBids fills in all but the payloads, from a table that has every bid.
 func newDecryptedBids(table *bidTable) *decryptedBids {
-	d := &decryptedBids{table.heldBids, make([]bidKey, len(table.bids)), make([]OpenedBid, len(table.bids))}
+	d := &decryptedBids{table.heldBids, table.reserve.takeArrays(len(table.bids))}
 	processInParallel(len(d.bids), func(first, end uint32) {
 		for index := first; index < end; index++ {
 			opened, buffer := &d.opened[index], d.getBuffer(index)

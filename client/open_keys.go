@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -119,6 +120,9 @@ func (o *opening) getLocalLimit() int {
 // addFetchedBids starts all work on the table's new key sources that is possible by now.
 func (d *deriver) addFetchedBids(ctx context.Context, hasAllBids bool) {
 	o, count := d.opening, len(d.opening.table.keySources)
+	if !hasAllBids && !o.isDue() {
+		o.table.reserve.growArrays(&o.tasks, int(o.fetcher.bidCount))
+	}
 	if count <= d.localLimit {
 		if hasAllBids && d.local == nil {
 			d.local = o.exchange.keyPool.NewLocalRound(ctx, o.getPriority(0), o.target, o.table.encodeEncapsulations(o.table.keySources))
@@ -168,13 +172,33 @@ func (d *deriver) addParts(ctx context.Context, isDue, hasAllBids bool) {
 		size = min(size, remainingCount)
 		part := newKeyPart(o.table, d.requestedCount, size)
 		d.requestedCount += size
+		releaseBuffer := d.reserveBuffer(ctx, size)
 		d.job.addPart(ctx, size, func(partContext context.Context, worker int, sequence uint32) (func(), error) {
 			values, err := d.workers[worker].computeValues(ctx, partContext, part, sequence)
 			if err == nil {
 				err = d.workers[worker].record.checkAnswer(values, size)
 			}
-			return func() { d.answers = append(d.answers, keyAnswer{part.first, worker, values}) }, err
+			return func() {
+				releaseBuffer()
+				d.answers = append(d.answers, keyAnswer{part.first, worker, values})
+			}, err
 		})
+	}
+}
+
+// reserveBuffer allocates for the answer to a part of size positions, ahead of the round key. release passes that to valueBuffers.
+func (d *deriver) reserveBuffer(ctx context.Context, size int) (release func()) {
+	o := d.opening
+	var reserved atomic.Pointer[valueBuffer]
+	if size == maxPartKeys && o.roundKey.Get() == nil {
+		o.exchange.keyPool.StartPreparation(ctx, o.getPriority(0), func() {
+			reserved.Store((*valueBuffer)(allocateResident[byte](len(valueBuffer{}))))
+		})
+	}
+	return func() {
+		if buffer := reserved.Swap(nil); buffer != nil {
+			valueBuffers.Put(buffer)
+		}
 	}
 }
 

@@ -60,6 +60,7 @@ type bidTable struct {
 	// keySourcesByHash is keyed by the hash of an encapsulation. Whole keys would take five times the memory.
 	keySourcesByHash map[uint64]uint32
 	seed             maphash.Seed
+	reserve          resultReserve
 }
 
 func newBidTable() *bidTable {

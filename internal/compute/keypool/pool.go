@@ -112,8 +112,9 @@ var reservedCoreCount atomic.Int64
 
 // CountClientThreads returns the size of the SDK's pool. A library must not change GOMAXPROCS, so unless the program
 // has called ReserveCores, this leaves a quarter of the Ps to it and to receiving the other workers' keys.
+// Below four Ps it leaves none, because one thread cannot keep up with the load that two can.
 func CountClientThreads() int {
-	return cmp.Or(int(reservedCoreCount.Load()), max(runtime.GOMAXPROCS(0)*3/4, 1))
+	return cmp.Or(int(reservedCoreCount.Load()), runtime.GOMAXPROCS(0)-runtime.GOMAXPROCS(0)/4)
 }
 
 // Run runs tasks until ctx ends. The contexts of all jobs must end with ctx.
@@ -203,6 +204,11 @@ func (p *Pool) StartJob(ctx context.Context, priority Priority, taskCount int, r
 		p.jobQueued.Signal()
 	}
 	return job
+}
+
+// StartPreparation queues a task that needs no round key, behind the work of live rounds.
+func (p *Pool) StartPreparation(ctx context.Context, priority Priority, runTask func()) {
+	p.StartJob(ctx, priority.forDecoding(), 1, func(int) { runTask() })
 }
 
 // Wait waits for all tasks, or for the end of the job's context. In that case some may still be running.

@@ -26,7 +26,12 @@ func (c *codec) Unmarshal(data []byte, message any) error {
 }
 
 // ClientOption makes a Connect client apply the element limit to responses.
-var ClientOption = connect.WithCodec(&codec{"proto", proto.MarshalOptions{}.MarshalAppend, Unmarshal})
+var ClientOption = NewClientOption(Unmarshal)
+
+// NewClientOption is ClientOption for a decoder that wraps Unmarshal.
+func NewClientOption(unmarshal func([]byte, proto.Message) error) connect.Option {
+	return connect.WithCodec(&codec{"proto", proto.MarshalOptions{}.MarshalAppend, unmarshal})
+}
 
 // HandlerOption makes a Connect handler apply the element limit to requests.
 var HandlerOption = newHandlerOption(unmarshalJSON)
