@@ -111,11 +111,14 @@ func (a *auditor) deriveKeys(ctx context.Context, opener *endpoint, batch proof.
 		return nil, err
 	}
 	corrections, err := verifier.Verify(ctx, priority)
+	wrongCount := 0
 	for _, correction := range corrections {
-		keys[correction.Position] = correction.Key
+		if keys[correction.Position] = correction.Key; correction.Worker != keypool.NoWorker {
+			wrongCount++
+		}
 	}
-	if len(corrections) > 0 {
-		a.exchange.handleWrongValues(record, batch.Target.Round, len(corrections))
+	if wrongCount > 0 {
+		a.exchange.handleWrongValues(record, batch.Target.Round, wrongCount)
 	}
 	return keys, err
 }

@@ -247,7 +247,9 @@ func (d *deriver) finishKeySources(ctx context.Context, bids *decryptedBids) err
 	var decrypter bid.Decrypter
 	for _, correction := range corrections {
 		bids.replaceKey(keySources[correction.Position], correction.Key, &decrypter)
-		wrongCounts[correction.Worker]++
+		if correction.Worker != keypool.NoWorker {
+			wrongCounts[correction.Worker]++
+		}
 	}
 	for worker, count := range wrongCounts {
 		if record := d.workers[worker].record; count > 0 && d.hasSamePoints(worker) {

@@ -796,7 +796,7 @@ func (x *ComputePairingValuesRequest) GetSequence() uint32 {
 
 type ComputePairingValuesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each point, e(U, round key) as 192 bytes of torus coordinates, or zeros if the point is invalid.
+	// For each point, e(U, round key) as 192 bytes of torus coordinates, or any bytes if the point is invalid.
 	Values        []byte `protobuf:"bytes,1,opt,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

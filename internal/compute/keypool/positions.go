@@ -35,6 +35,8 @@ type positionTable struct {
 type answer struct {
 	first, worker int
 	values        []byte
+	// invalidOffsets lists the points outside G1. It is set only after a failed check.
+	invalidOffsets []int
 }
 
 func (a answer) getEnd() int { return a.first + len(a.values)/ValueSize }

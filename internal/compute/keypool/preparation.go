@@ -42,6 +42,9 @@ func (p *Pool) PrepareVerifier(ctx context.Context, priority Priority, encapsula
 	err := p.RunRanges(ctx, priority.forDecoding(), len(state.terms), VerifyBatchSize, func(first, end int) {
 		copy(state.terms[first:], state.check.AddPoints(decodeEncapsulations(encapsulations[first*EncapsulationSize:end*EncapsulationSize])))
 	})
+	if err == nil {
+		err = p.StartJob(ctx, priority.forDecoding(), 1, func(int) { state.check.VerifyPoints() }).Wait()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +81,7 @@ func (p *Pool) Resume(ctx context.Context, prepared *Preparation, target bid.Tar
 	return v, nil
 }
 
+// decodeEncapsulations leaves the subgroup check to the batch check.
 func decodeEncapsulations(encapsulations []byte) []bls12381.G1Affine {
-	return pairing.DecodeConfirmed(listPoints(encapsulations, EncapsulationSize))
+	return pairing.DecompressConfirmed(listPoints(encapsulations, EncapsulationSize))
 }

@@ -24,7 +24,8 @@ func AppendValues(values []byte, opener *bid.Opener, requests []bid.KeyRequest) 
 	return opener.GetPairing().AppendValues(values, points)
 }
 
-// ComputeValues is DeriveKeys for concatenated points U, and returns their pairing values. An invalid point gets zeros.
+// ComputeValues is DeriveKeys for concatenated points U, and returns their pairing values. An encoding that is no point
+// of the curve gets zeros. There is no subgroup check: a Verifier makes its own, and then ignores the value.
 func (p *Pool) ComputeValues(ctx context.Context, priority Priority, encoded []byte, waitOpener OpenerWaiter) ([]byte, error) {
 	count := len(encoded) / PointSize
 	release, err := p.ReserveStaging(ctx, count, waitOpener)
@@ -34,7 +35,7 @@ func (p *Pool) ComputeValues(ctx context.Context, priority Priority, encoded []b
 	defer release()
 	points := make([]bls12381.G1Affine, count)
 	err = p.RunRanges(ctx, priority.forDecoding(), count, p.GetTaskSize(count), func(first, end int) {
-		pairing.DecodePoints(listPoints(encoded[first*PointSize:end*PointSize], PointSize), points[first:end], make([]bool, end-first))
+		pairing.DecompressPoints(listPoints(encoded[first*PointSize:end*PointSize], PointSize), points[first:end])
 	})
 	if err != nil {
 		return nil, err

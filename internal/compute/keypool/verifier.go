@@ -16,6 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/batchcheck"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // VerifyBatchSize is the number of values on whose multiples Verifier.DeriveKeys is fastest.
@@ -44,6 +45,9 @@ type Verifier struct {
 	startPairingJob func() *Job
 	pairingJob      chan *Job
 }
+
+// NoWorker is the Worker of a Correction for a point outside G1.
+const NoWorker = -1
 
 // Correction replaces the provisional key of a position, for which Worker has sent a wrong value.
 type Correction struct {
@@ -91,7 +95,8 @@ func (v *Verifier) finishPendingStep() {
 }
 
 func (v *Verifier) pairSums(ctx context.Context, priority Priority, check *batchcheck.Check) *Job {
-	return v.pool.StartJob(ctx, priority, 1, func(int) { check.PairSum(v.key) })
+	tasks := []func(){func() { check.PairSum(v.key) }, func() { check.VerifyPoints() }}
+	return v.pool.StartJob(ctx, priority, len(tasks), func(index int) { tasks[index]() })
 }
 
 // ComputeValues does a worker's part for count positions from first on, with the points that are already decoded.
@@ -116,7 +121,7 @@ func (v *Verifier) DeriveKeys(first int, values []byte, worker int) ([]bid.Key, 
 	v.check.Start(v.positions.getCount())
 	keys := make([]bid.Key, 0, len(values)/ValueSize)
 	for chunk := range slices.Chunk(values, VerifyBatchSize*ValueSize) {
-		added := answer{first + len(keys), worker, chunk}
+		added := answer{first: first + len(keys), worker: worker, values: chunk}
 		if err := v.positions.addAnswer(added); err != nil {
 			return nil, err
 		}
@@ -130,7 +135,7 @@ func (v *Verifier) DeriveKeys(first int, values []byte, worker int) ([]bid.Key, 
 	return keys, nil
 }
 
-// Verify returns a correction for each wrong value. All other keys are then final. It may be called once.
+// Verify returns a correction for each wrong value and each point outside G1. All other keys are then final. It may be called once.
 func (v *Verifier) Verify(ctx context.Context, priority Priority) ([]Correction, error) {
 	answers, err := v.positions.listAnswers()
 	if err != nil {
@@ -145,11 +150,14 @@ func (v *Verifier) Verify(ctx context.Context, priority Priority) ([]Correction,
 	if hasPassed, err := v.runTests(ctx, priority, v.check, pairings); hasPassed || err != nil {
 		return nil, err
 	}
+	corrections, err := v.correctInvalidPoints(ctx, priority, answers)
+	if err != nil {
+		return nil, err
+	}
 	answersByWorker := map[int][]answer{}
 	for _, a := range answers {
 		answersByWorker[a.worker] = append(answersByWorker[a.worker], a)
 	}
-	var corrections []Correction
 	for _, worker := range slices.Sorted(maps.Keys(answersByWorker)) {
 		found, err := v.correctAnswers(ctx, priority, answersByWorker[worker])
 		if err != nil {
@@ -168,6 +176,35 @@ func (v *Verifier) runTests(ctx context.Context, priority Priority, check *batch
 	return check.HasPassed(), nil
 }
 
+// correctInvalidPoints sets the invalidOffsets of answers, and gives those positions random keys.
+func (v *Verifier) correctInvalidPoints(ctx context.Context, priority Priority, answers []answer) (corrections []Correction, err error) {
+	if v.check.VerifyPoints() {
+		return nil, nil
+	}
+	err = v.pool.StartJob(ctx, priority, len(answers), func(index int) {
+		answers[index].invalidOffsets = pairing.ListOutsideSubgroup(v.listValidPoints(answers[index]))
+	}).Wait()
+	if err != nil {
+		return nil, err
+	}
+	for _, a := range answers {
+		for _, offset := range a.invalidOffsets {
+			key := v.target.DeriveKey(new(bls12381.GT).SetOne(), network.Identity{}, network.G1{})
+			corrections = append(corrections, Correction{Position: a.first + offset, Worker: NoWorker, Key: key})
+		}
+	}
+	return corrections, nil
+}
+
+// listValidPoints returns the points of received, with the identity at its invalidOffsets.
+func (v *Verifier) listValidPoints(received answer) []bls12381.G1Affine {
+	points := v.positions.listPoints(received.first, received.getEnd())
+	for _, offset := range received.invalidOffsets {
+		points[offset] = bls12381.G1Affine{}
+	}
+	return points
+}
+
 // correctAnswers accepts answers if they pass a whole check of their own, with fresh weights, and otherwise recomputes them.
 func (v *Verifier) correctAnswers(ctx context.Context, priority Priority, answers []answer) ([]Correction, error) {
 	processAnswers := func(process func(index int, b *batch)) error {
@@ -180,7 +217,7 @@ func (v *Verifier) correctAnswers(ctx context.Context, priority Priority, answer
 	check := batchcheck.New()
 	check.Start(len(answers) * VerifyBatchSize)
 	err := processAnswers(func(index int, b *batch) {
-		check.AddValues(check.AddPoints(v.positions.listPoints(answers[index].first, answers[index].getEnd())), answers[index].values, b.values)
+		check.AddValues(check.AddPoints(v.listValidPoints(answers[index])), answers[index].values, b.values)
 	})
 	if err != nil {
 		return nil, err
@@ -197,7 +234,7 @@ func (v *Verifier) correctAnswers(ctx context.Context, priority Priority, answer
 
 // recomputeAnswer blames the worker only for a value that differs from the pairing, and never for a failed test alone.
 func (v *Verifier) recomputeAnswer(received answer, b *batch) (corrections []Correction) {
-	points := v.positions.listPoints(received.first, received.getEnd())
+	points := v.listValidPoints(received)
 	v.key.PairConfirmed(points, b.values)
 	expected := pairing.CompressValues(nil, b.values)
 	for i := range b.values {

@@ -86,7 +86,9 @@ func (f *roundFixture) deriveVerifiedKeys() (keys []bid.Key, blamedWorkers map[i
 	corrections, err := v.Verify(f.Context(), livePriority)
 	require.NoError(f, err)
 	for _, correction := range corrections {
-		keys[correction.Position], blamedWorkers[correction.Position] = correction.Key, correction.Worker
+		if keys[correction.Position] = correction.Key; correction.Worker != NoWorker {
+			blamedWorkers[correction.Position] = correction.Worker
+		}
 	}
 	return keys, blamedWorkers
 }
@@ -165,6 +167,42 @@ func TestAPointWithACofactorComponentGetsNoPredictableKey(t *testing.T) {
 		seen[keys[0]], seen[finalKeys[0]] = true, true
 	}
 	require.Len(t, seen, 5)
+}
+
+// The components of positions 1 and 2 cancel in an unweighted sum, and position 3 has no component in G1.
+func TestPointsOutsideTheSubgroupDoNotHideOrCauseBlame(t *testing.T) {
+	f, orderThree := newRoundFixture(t, 2, 4*answerSize), bls12381.G1Affine{Y: fp.NewElement(2)}
+	expectedKeys, _ := f.deriveVerifiedKeys()
+	var points []byte
+	for position, sealed := range f.bids {
+		point, err := curve.ParseG1(sealed.Point)
+		require.NoError(t, err)
+		switch position {
+		case 1, answerSize:
+			point.Add(&point, &orderThree)
+		case 2:
+			point.Sub(&point, &orderThree)
+		case 3:
+			point = orderThree
+		}
+		encoded := point.Bytes()
+		points = append(points, encoded[:]...)
+		copy(f.encapsulations[position*EncapsulationSize+traderSize:], encoded[:])
+	}
+	var err error
+	f.values, err = f.pool.ComputeValues(t.Context(), livePriority, points, f.waitOpener)
+	require.NoError(t, err)
+	clear(f.getValue(answerSize)) // A gateway answers so.
+	copy(f.getValue(4), f.getValue(5))
+
+	keys, blamedWorkers := f.deriveVerifiedKeys()
+	require.Equal(t, map[int]int{4: 0}, blamedWorkers)
+	otherKeys, _ := f.deriveVerifiedKeys()
+	for position, key := range keys {
+		isValid := !slices.Contains([]int{1, 2, 3, answerSize}, position)
+		require.Equal(t, isValid, key == expectedKeys[position], "position %d", position)
+		require.Equal(t, isValid, key == otherKeys[position], "position %d", position)
+	}
 }
 
 func TestEachPositionTakesExactlyOneValue(t *testing.T) {

@@ -1,15 +1,42 @@
 package pairing
 
-import bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+import (
+	"slices"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+)
 
 // An error of the kernel would cost a trader its bid. So results that can declare a bid invalid are confirmed by gnark-crypto.
 
 // DecodeConfirmed is DecodePoints, with the identity for exactly those encodings that gnark-crypto refuses too.
 func DecodeConfirmed(encoded [][48]byte) []bls12381.G1Affine {
-	points, isValid := make([]bls12381.G1Affine, len(encoded)), make([]bool, len(encoded))
-	DecodePoints(encoded, points, isValid)
+	points := make([]bls12381.G1Affine, len(encoded))
+	DecodePoints(encoded, points, make([]bool, len(encoded)))
+	return confirmPoints(encoded, points)
+}
+
+// DecompressConfirmed is DecompressPoints, with the identity only for encodings that gnark-crypto refuses too.
+func DecompressConfirmed(encoded [][48]byte) []bls12381.G1Affine {
+	points := make([]bls12381.G1Affine, len(encoded))
+	DecompressPoints(encoded, points)
+	return confirmPoints(encoded, points)
+}
+
+// ListOutsideSubgroup returns the indexes of those of points, which must be on the curve, that are outside G1.
+func ListOutsideSubgroup(points []bls12381.G1Affine) (indexes []int) {
+	kept := slices.Clone(points)
+	KeepSubgroupPoints(kept)
 	for i := range points {
-		if !isValid[i] || !points[i].IsOnCurve() || points[i].Bytes() != encoded[i] {
+		if kept[i] != points[i] && !points[i].IsInSubGroup() {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+func confirmPoints(encoded [][48]byte, points []bls12381.G1Affine) []bls12381.G1Affine {
+	for i := range points {
+		if points[i].IsInfinity() || !points[i].IsOnCurve() || points[i].Bytes() != encoded[i] {
 			points[i], _ = decodeReference(&encoded[i])
 		}
 	}

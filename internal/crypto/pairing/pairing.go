@@ -80,12 +80,34 @@ func DecodePoints(encoded [][48]byte, points []bls12381.G1Affine, valid []bool) 
 	if len(points) != len(encoded) || len(valid) != len(encoded) {
 		panic(fmt.Sprintf("pairing: %d encodings for %d points and %d flags", len(encoded), len(points), len(valid)))
 	}
+	DecompressPoints(encoded, points)
+	KeepSubgroupPoints(points)
+	for i := range points {
+		valid[i] = !points[i].IsInfinity()
+	}
+}
+
+// DecompressPoints is DecodePoints without the subgroup check, which is two thirds of its cost.
+func DecompressPoints(encoded [][48]byte, points []bls12381.G1Affine) {
 	count := countKernelDecodings(len(encoded))
 	if count > 0 {
-		accelerated.DecodePoints(encoded[:count], points[:count], valid[:count])
+		accelerated.DecompressPoints(encoded[:count], points[:count])
 	}
 	for i := count; i < len(encoded); i++ {
-		points[i], valid[i] = decodeReference(&encoded[i])
+		points[i] = kernel.DecompressPoint(&encoded[i])
+	}
+}
+
+// KeepSubgroupPoints replaces each of points, which must be on the curve, by the identity if it is outside G1.
+func KeepSubgroupPoints(points []bls12381.G1Affine) {
+	count := countKernelDecodings(len(points))
+	if count > 0 {
+		accelerated.KeepSubgroupPoints(points[:count])
+	}
+	for i := count; i < len(points); i++ {
+		if !points[i].IsInSubGroup() {
+			points[i] = bls12381.G1Affine{}
+		}
 	}
 }
 
@@ -112,8 +134,8 @@ func NewFixed(q *bls12381.G2Affine) *Fixed {
 	return fixed
 }
 
-// Pair sets results[i] to e(points[i], q) on the calling goroutine. The points must be in the G1
-// subgroup. It panics if the two lengths differ.
+// Pair sets results[i] to e(points[i], q) on the calling goroutine. The points must be on the curve, and a
+// component outside G1 has no effect. It panics if the two lengths differ.
 func (f *Fixed) Pair(points []bls12381.G1Affine, results []bls12381.GT) {
 	if len(results) != len(points) {
 		panic(fmt.Sprintf("pairing: %d points for %d results", len(points), len(results)))

@@ -33,27 +33,25 @@ type Term struct {
 //
 // PairSum follows the last AddPoints. Start precedes AddValues, each RunTest follows the last
 // AddValues, and HasPassed follows all of these. Apart from this order, all calls may be concurrent.
-// Until Start, it takes about a kilobyte.
+// Until Start, it takes about 13 kB.
 type Check struct {
 	summer *curve.Summer
 	// missingCount is the number of terms without a value, or with a refused one.
 	missingCount atomic.Int64
 	expected     *bls12381.GT
+	points       pointCheck
 
 	start    sync.Once
 	digits   []digit
 	products products
 	// results holds the product of each test that has passed.
 	results []*bls12381.GT
-
-	mutex sync.Mutex
-	sum   bls12381.G1Jac
 }
 
 // New returns an empty Check.
 func New() *Check { return &Check{summer: curve.NewSummer()} }
 
-// AddPoints draws the weights of points, which must be in the G1 subgroup. It needs no key.
+// AddPoints draws the weights of points, which must be on the curve. It needs no key.
 // The identity stands for an invalid point, whose value is taken to be 1.
 func (c *Check) AddPoints(points []bls12381.G1Affine) []Term {
 	terms, weights, random := make([]Term, len(points)), make([]curve.Weights, len(points)), make([]byte, len(points)*weightSize)
@@ -62,18 +60,9 @@ func (c *Check) AddPoints(points []bls12381.G1Affine) []Term {
 		weights[i] = curve.Weights(random[i*weightSize:])
 		terms[i] = Term{weights[i], points[i].IsInfinity()}
 	}
-	sums := c.summer.SumPoints(points, weights)
-	var sum bls12381.G1Jac
-	for i := range slices.Backward(sums[:]) {
-		for range 8 {
-			sum.DoubleAssign()
-		}
-		sum.AddAssign(&sums[i])
-	}
+	c.summer.AddPoints(points, weights)
+	c.points.addedCount.Add(int64(len(terms)))
 	c.missingCount.Add(int64(len(terms)))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.sum.AddAssign(&sum)
 	return terms
 }
 
@@ -116,7 +105,7 @@ func (c *Check) AddValues(terms []Term, encoded []byte, values []bls12381.GT) {
 
 // PairSum computes the expected product. It uses gnark-crypto, because the workers run the same kernel as this process.
 func (c *Check) PairSum(key *pairing.Fixed) {
-	c.expected = new(key.PairReference(new(bls12381.G1Affine).FromJacobian(&c.sum)))
+	c.expected = new(key.PairReference(new(c.summer.ComputeSum())))
 }
 
 // RunTest tests whether the product of the values under one digit of their weights is in GT. It may be called once for each test.
@@ -135,7 +124,7 @@ func divideByConjugate(f *bls12381.GT) *bls12381.GT {
 
 // HasPassed returns the verdict.
 func (c *Check) HasPassed() bool {
-	if c.missingCount.Load() != 0 || slices.Contains(c.results, nil) {
+	if c.missingCount.Load() != 0 || slices.Contains(c.results, nil) || !c.VerifyPoints() {
 		return false
 	}
 	product := *c.results[len(c.results)-1]

@@ -4,6 +4,7 @@ package kernel
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -26,7 +27,7 @@ func benchmarkEngine[E any](b *testing.B, e *engine[E]) {
 		encoded[i] = points[i].ScalarMultiplicationBase(big.NewInt(int64(i + 1))).Bytes()
 	}
 	var results [maxLaneCount]bls12381.GT
-	var valid [maxLaneCount]bool
+	s, terms, signs := e.newSummer(), slices.Repeat(points[:], 8), make([]uint64, 64)
 	for _, operation := range []struct {
 		name string
 		run  func()
@@ -38,7 +39,11 @@ func benchmarkEngine[E any](b *testing.B, e *engine[E]) {
 		{"multiplyTorus", func() { p.multiplyTorus(x, (*[3][2]E)(y[:3])) }},
 		{"squareCompressed", func() { p.squareCompressed(x) }},
 		{"Pair", func() { group.pair(lines, points[:e.laneCount], results[:]) }},
-		{"DecodePoints", func() { d.decodePoints(encoded[:e.laneCount], points[:], valid[:]) }},
+		{"DecompressPoints", func() { d.decompressPoints(encoded[:e.laneCount], points[:]) }},
+		{"KeepSubgroupPoints", func() { d.keepSubgroupPoints(points[:e.laneCount]) }},
+		{"sumPoints of 64", func() { s.sumPoints(terms, signs) }},
+		{"addProjective", func() { s.addProjective(&s.sums[0], &s.sums[0], &s.term) }},
+		{"square", func() { p.square(&x[0][0], &x[0][0]) }},
 		{"raiseToPower", func() { d.raiseToPower(&d.point[1], squareRootExponent) }},
 		{"doublePoint", func() { d.doublePoint(&d.point, &d.temporary) }},
 	} {

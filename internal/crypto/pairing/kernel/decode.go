@@ -4,23 +4,15 @@ package kernel
 
 import (
 	"math/big"
+	"slices"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
-// The three high bits of a compressed point are flags.
-const (
-	flagMask       = 0xe0
-	compressedFlag = 0x80
-	largestYFlag   = 0x20
-)
-
 const windowBits = 5
 
 var (
-	curveConstant = fp.NewElement(4)
-
 	// squareRootExponent is (p+1)/4.
 	squareRootExponent = new(big.Int).Rsh(new(big.Int).Add(fp.Modulus(), big.NewInt(1)), 2)
 
@@ -50,47 +42,45 @@ type decoder[E any] struct {
 	*decoderState[E]
 }
 
-// decodePoints implements Kernel.DecodePoints.
-func (d *decoder[E]) decodePoints(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool) {
+// decompressPoints implements Kernel.DecompressPoints.
+func (d *decoder[E]) decompressPoints(encoded [][fp.Bytes]byte, points []bls12381.G1Affine) {
 	for start := 0; start < len(encoded); start += d.laneCount {
-		end := min(start+d.laneCount, len(encoded))
-		d.decodeLanes(encoded[start:end], points[start:end], valid[start:end])
+		batch := encoded[start:min(start+d.laneCount, len(encoded))]
+		var ySquares scalars
+		var isParsed [maxLaneCount]bool
+		for lane := range batch {
+			ySquares[lane], isParsed[lane] = parseX(&batch[lane], &points[start+lane])
+			d.setLane(&d.oddPowers[0], lane, &ySquares[lane])
+		}
+		d.raiseToPower(&d.temporary, squareRootExponent)
+		ys := d.getLanes(&d.temporary)
+		for lane := range batch {
+			setY(&batch[lane], &points[start+lane], &ys[lane], isParsed[lane] && *new(fp.Element).Square(&ys[lane]) == ySquares[lane])
+		}
 	}
 }
 
-func (d *decoder[E]) decodeLanes(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool) {
-	var xs, ySquares scalars
-	for lane, bytes := range encoded {
-		flags := bytes[0] & flagMask
-		bytes[0] &^= flagMask
-		valid[lane] = flags&^largestYFlag == compressedFlag && xs[lane].SetBytesCanonical(bytes[:]) == nil
-	}
-	for lane := range d.laneCount {
-		ySquares[lane].Square(&xs[lane]).Mul(&ySquares[lane], &xs[lane]).Add(&ySquares[lane], &curveConstant)
-		d.setLane(&d.point[0], lane, &xs[lane])
-		d.setLane(&d.oddPowers[0], lane, &ySquares[lane])
-	}
-	d.raiseToPower(&d.point[1], squareRootExponent)
-	ys := d.getLanes(&d.point[1])
-	d.broadcast(&d.point[2], &d.oneLimbs)
-	d.multiplyBySeed()
-	d.multiplyBySeed()
-	imageXs, imageYs, imageZs := d.getLanes(&d.point[0]), d.getLanes(&d.point[1]), d.getLanes(&d.point[2])
-
-	for lane := range encoded {
-		point := bls12381.G1Affine{X: xs[lane], Y: ys[lane]}
-		image := bls12381.G1Jac{X: imageXs[lane], Y: imageYs[lane], Z: imageZs[lane]}
-		var expected bls12381.G1Jac
-		expected.FromAffine(&point).Neg(&expected).X.Mul(&expected.X, &cubeRootOfUnity)
-		// An exceptional addition, which only a point of small order can reach, leaves Z zero for
-		// good, and the identity is not the expected point.
-		valid[lane] = valid[lane] && *new(fp.Element).Square(&point.Y) == ySquares[lane] && image.Equal(&expected)
-		if !valid[lane] {
-			point = bls12381.G1Affine{}
-		} else if point.Y.LexicographicallyLargest() != (encoded[lane][0]&largestYFlag != 0) {
-			point.Neg(&point)
+// keepSubgroupPoints implements Kernel.KeepSubgroupPoints.
+func (d *decoder[E]) keepSubgroupPoints(points []bls12381.G1Affine) {
+	for batch := range slices.Chunk(points, d.laneCount) {
+		for lane := range batch {
+			d.setLane(&d.point[0], lane, &batch[lane].X)
+			d.setLane(&d.point[1], lane, &batch[lane].Y)
 		}
-		points[lane] = point
+		d.broadcast(&d.point[2], &d.oneLimbs)
+		d.multiplyBySeed()
+		d.multiplyBySeed()
+		xs, ys, zs := d.getLanes(&d.point[0]), d.getLanes(&d.point[1]), d.getLanes(&d.point[2])
+		for lane := range batch {
+			image := bls12381.G1Jac{X: xs[lane], Y: ys[lane], Z: zs[lane]}
+			var expected bls12381.G1Jac
+			expected.FromAffine(&batch[lane]).Neg(&expected).X.Mul(&expected.X, &cubeRootOfUnity)
+			// An exceptional addition, which only a point of small order can reach, leaves Z zero for
+			// good, and the identity is not the expected point.
+			if !image.Equal(&expected) {
+				batch[lane] = bls12381.G1Affine{}
+			}
+		}
 	}
 }
 

@@ -59,6 +59,10 @@ func (e *engine[E]) newDecoder() *decoder[E] {
 	return &decoder[E]{field[E]{e.newArithmetic(), e.converter}, new(decoderState[E])}
 }
 
+func (e *engine[E]) newSummer() *summer[E] {
+	return &summer[E]{field[E]{e.newArithmetic(), e.converter}, new(summerState[E])}
+}
+
 func (e *engine[E]) newPackedMultiplier() *packedMultiplier[E] {
 	return &packedMultiplier[E]{field: field[E]{e.newArithmetic(), e.converter}, packedState: new(packedState[E])}
 }
@@ -70,6 +74,7 @@ func (e *engine[E]) register() {
 	}
 	pairers := sync.Pool{New: func() any { return new(e.newPairerGroup()) }}
 	decoders := sync.Pool{New: func() any { return e.newDecoder() }}
+	summers := sync.Pool{New: func() any { return e.newSummer() }}
 	multipliers := sync.Pool{New: func() any {
 		return &multiplier[E]{field: field[E]{e.newArithmetic(), e.converter}, multiplierState: new(multiplierState[E])}
 	}}
@@ -78,11 +83,17 @@ func (e *engine[E]) register() {
 		Name:           e.name,
 		LaneCount:      e.laneCount,
 		MinDecodeCount: e.minDecodeCount,
-		DecodePoints: func(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool) {
+		DecompressPoints: func(encoded [][fp.Bytes]byte, points []bls12381.G1Affine) {
 			d := decoders.Get().(*decoder[E])
 			defer decoders.Put(d)
-			d.decodePoints(encoded, points, valid)
+			d.decompressPoints(encoded, points)
 		},
+		KeepSubgroupPoints: func(points []bls12381.G1Affine) {
+			d := decoders.Get().(*decoder[E])
+			defer decoders.Put(d)
+			d.keepSubgroupPoints(points)
+		},
+		NewSignedSums: func(start *bls12381.G1Affine) SignedSums { return newSignedSums[E](&summers, start) },
 		RaiseToQuarterOrder: func(values []fp.Element) []fp.Element {
 			d := decoders.Get().(*decoder[E])
 			defer decoders.Put(d)

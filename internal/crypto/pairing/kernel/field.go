@@ -18,6 +18,9 @@ type scalars = [maxLaneCount]fp.Element
 // laneMask has -1 for each selected lane, and 0 for the others.
 type laneMask = [maxLaneCount]int64
 
+// laneIndexes selects lane j for lane i with the entries 2j and 2j + 1 at 2i and 2i + 1. AVX2 permutes only halves of lanes.
+type laneIndexes = [2 * maxLaneCount]uint32
+
 // arithmetic is the generated code for one instruction set, where E holds one reduced field element in
 // each lane. The generated files describe the methods. It is not safe for concurrent use.
 type arithmetic[E any] interface {
@@ -27,6 +30,7 @@ type arithmetic[E any] interface {
 	set(z, x *E)
 	negate(z *E)
 	blend(z, x *E, mask *laneMask)
+	permute(z, x *E, indexes *laneIndexes)
 	clearScratch()
 	gather(z *fp12[E], x *packedLanes)
 	gather6(z *[3][2]E, x *packedLanes6)
@@ -45,6 +49,7 @@ type arithmetic[E any] interface {
 	finishDecompression(z *fp12[E], inverse, one *E)
 	doublePoint(point *[3]E, temporary *E)
 	addPoint(point, other *[3]E)
+	addProjective(z, x, y *[3]E)
 	doublePoint2(point *[3][2]E, temporary *[2]E)
 	addPoint2(point, other *[3][2]E)
 	addAffinePoint2(point *[3][2]E, other *[2][2]E)

@@ -10,7 +10,7 @@
 // Every element outside the generated code is reduced: its limbs are balanced, and its value is between
 // -p and p. The generator proves that each function keeps this invariant.
 //
-// All inputs must be public, except the columns of RunLadders. No branch and no address depends on those.
+// All inputs must be public, except the columns of RunLadders and the signs of SignedSums. No branch and no address depends on those.
 package kernel
 
 import (
@@ -43,6 +43,16 @@ type Ladder struct {
 	Columns []Column
 }
 
+// SignedSumCount is the number of sums in SignedSums.
+const SignedSumCount = 64
+
+// SignedSums holds sums of points of the curve of G1, which need not be in the subgroup. It is safe for concurrent use.
+type SignedSums interface {
+	// AddPoints adds points[i] to sum j if signs[i] has bit j, and subtracts it otherwise. No address depends on signs.
+	AddPoints(points []bls12381.G1Affine, signs []uint64)
+	ListSums() [SignedSumCount]bls12381.G1Jac
+}
+
 // Packed holds one element of Fp12 in the form of one kernel, contiguously.
 type Packed [12][8]uint64
 
@@ -62,12 +72,18 @@ type Kernel struct {
 	// LaneCount is the number of points that the kernel processes at once.
 	LaneCount int
 
-	// MinDecodeCount is the smallest number of points that DecodePoints parses faster than gnark-crypto does.
+	// MinDecodeCount is the smallest number of points for which the next two functions are faster than gnark-crypto.
 	MinDecodeCount int
 
-	// DecodePoints parses compressed G1 points. valid[i] is false, and points[i] is the identity, if
-	// encoded[i] is the identity, off the curve, outside the subgroup or not canonical.
-	DecodePoints func(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool)
+	// DecompressPoints parses compressed points of the curve of G1, which may be outside the
+	// subgroup. points[i] is the identity if encoded[i] is the identity, off the curve or not canonical.
+	DecompressPoints func(encoded [][fp.Bytes]byte, points []bls12381.G1Affine)
+
+	// KeepSubgroupPoints replaces each point of that curve that is outside G1 by the identity.
+	KeepSubgroupPoints func(points []bls12381.G1Affine)
+
+	// NewSignedSums returns sums that all equal start.
+	NewSignedSums func(start *bls12381.G1Affine) SignedSums
 
 	// RaiseToQuarterOrder returns each value to the power (p−3)/4, from which square roots follow.
 	RaiseToQuarterOrder func(values []fp.Element) []fp.Element

@@ -8,7 +8,7 @@ import (
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
 
-// This file has the only code of the package that takes secrets. They enter the lanes as masks
+// The columns are secret. They enter the lanes as masks
 // of blend, and the generated functions have no branch and no address that depends on a value.
 
 // runLadders implements Kernel.RunLadders.

@@ -61,3 +61,20 @@ func (c coordinateField) defineAddAffinePoint(f *formula) {
 	affine := jacobianPoint{x: other[:len(other)/2], y: other[len(other)/2:]}
 	c.addScaled(f, point, point, c.rescale(f, affine, point.z), func() vector { return point.z })
 }
+
+// defineAddProjective is the complete formula of Renes, Costello and Batina for Y²Z = X³ + bZ³ with 3b = 2. That curve
+// is isomorphic to the one of G1, whose 3b = 12 would overflow a product. Its order is odd, so no case is exceptional.
+func defineAddProjective(f *formula) {
+	p, q := f.getParameter("x", 3), f.getParameter("y", 3)
+	xx, yy, zz := f.multiply(p[0:1], q[0:1]), f.multiply(p[1:2], q[1:2]), f.multiply(p[2:3], q[2:3])
+	multiplySums := func(i, j int) vector {
+		return f.call(multiplyPrimitive, nil, join(add(p[i:i+1], p[j:j+1]), add(q[i:i+1], q[j:j+1])))
+	}
+	xy, yz := f.reduce(subtract(multiplySums(0, 1), add(xx, yy))), f.reduce(subtract(multiplySums(1, 2), add(yy, zz)))
+	xz, tripled := f.reduce(subtract(multiplySums(0, 2), add(xx, zz))), f.reduce(scale(3, xx))
+	sum, difference := f.reduce(add(yy, scale(2, zz))), f.reduce(subtract(yy, scale(2, zz)))
+	f.reduceInto(f.getParameter("z", 3), join(
+		subtract(f.multiply(xy, difference), scale(2, f.multiply(yz, xz))),
+		add(f.multiply(sum, difference), scale(2, f.multiply(tripled, xz))),
+		add(f.multiply(yz, sum), f.multiply(tripled, xy))))
+}

@@ -85,6 +85,15 @@ func (*scratch{{.Name}}) blend(z, x *element{{.Name}}, mask *laneMask) {
 	}
 }
 
+// permute sets each lane of z to the lane of x that indexes selects, with the same instructions and addresses for any indexes.
+func (*scratch{{.Name}}) permute(z, x *element{{.Name}}, indexes *laneIndexes) {
+	selected := archsimd.LoadUint32x{{.HalfLaneCount}}((*[{{.HalfLaneCount}}]uint32)(indexes[:]))
+	for i := range z {
+		halves := archsimd.LoadUint32x{{.HalfLaneCount}}((*[{{.HalfLaneCount}}]uint32)(unsafe.Pointer(&x[i])))
+		halves.Permute(selected).Store((*[{{.HalfLaneCount}}]uint32)(unsafe.Pointer(&z[i])))
+	}
+}
+
 func (s *scratch{{.Name}}) clearScratch() { *s = scratch{{.Name}}{} }
 
 {{range .Functions}}{{.}}
@@ -113,8 +122,8 @@ func (p *program) formatFile() ([]byte, error) {
 	var source bytes.Buffer
 	if err := fileTemplate.Execute(&source, map[string]any{
 		"Name": p.name, "LaneCount": p.laneCount, "LimbType": p.elementType, "IntegerType": p.integerType,
-		"VectorType": p.getVectorType(p.hasFloatElements()),
-		"LimbBits":   p.limbBits, "LimbCount": p.limbCount, "TopLimb": p.topLimb, "RadixBits": radixLimbCount * p.limbBits,
+		"VectorType": p.getVectorType(p.hasFloatElements()), "HalfLaneCount": 2 * p.laneCount,
+		"LimbBits": p.limbBits, "LimbCount": p.limbCount, "TopLimb": p.topLimb, "RadixBits": radixLimbCount * p.limbBits,
 		"ModulusLimbs": formatNumbers(p.modulusLimbs), "ReducedBounds": formatNumbers(p.reducedBounds),
 		"IntegerCount": len(integers), "Integers": formatNumbers(integers),
 		"FloatCount": len(p.constants.floats), "Floats": formatNumbers(p.constants.floats),

@@ -42,6 +42,7 @@ var definitions = []definition{
 	{"finishDecompression", "z *[6][2]element, inverse, one *element", "recovers coefficients 0 and 3, given the inverse of that denominator", defineFinishDecompression},
 	{"doublePoint", "point *[3]element, temporary *element", "doubles point", baseField.defineDoublePoint},
 	{"addPoint", "point, other *[3]element", "adds other to point. Z becomes zero if the two are equal or opposite", baseField.defineAddPoint},
+	{"addProjective", "z, x, y *[3]element", "sets z to x + y, for any points of Y²Z = X³ + 2Z³/3", defineAddProjective},
 	{"doublePoint2", "point *[3][2]element, temporary *[2]element", "is doublePoint over Fp2", quadraticField.defineDoublePoint},
 	{"addPoint2", "point, other *[3][2]element", "is addPoint over Fp2", quadraticField.defineAddPoint},
 	{"addAffinePoint2", "point *[3][2]element, other *[2][2]element", "is addPoint2 for an other with Z = 1", quadraticField.defineAddAffinePoint},
