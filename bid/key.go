@@ -63,11 +63,18 @@ func newRandomKey() (key Key) {
 // DeriveKey returns the key that follows from pairingValue, which is e(point, round key).
 // It binds the trader, so a copied encapsulation gives another trader another key.
 func (t *Target) DeriveKey(pairingValue *bls12381.GT, trader network.Identity, point network.G1) Key {
-	if pairingValue.IsOne() {
+	secret := pairingValue.Bytes()
+	return t.DeriveKeyFromBytes(&secret, trader, point)
+}
+
+var encodedOne = new(bls12381.GT).SetOne().Bytes()
+
+// DeriveKeyFromBytes is DeriveKey for the result of pairingValue.Bytes.
+func (t *Target) DeriveKeyFromBytes(secret *[bls12381.SizeOfGT]byte, trader network.Identity, point network.G1) Key {
+	if *secret == encodedOne {
 		// Only an invalid point has this value. A trader could encrypt under any predictable key.
 		return newRandomKey()
 	}
-	secret := pairingValue.Bytes()
 	info := digest.New("tuvalo/bid-key/v1").AddFixed(t.NetworkID[:]).AddFixed(t.EpochHash[:]).AddUint64(uint64(t.Round)).
 		AddFixed(trader[:]).AddFixed(point[:]).Sum()
 	// This is HKDF without a salt, for one block. Package hkdf would allocate 2 kB for each bid after the trigger.
@@ -79,11 +86,12 @@ func (t *Target) DeriveKey(pairingValue *bls12381.GT, trader network.Identity, p
 
 // computeHMAC returns HMAC-SHA256 (RFC 2104). It does not allocate for a message up to the size of a pairing value.
 func computeHMAC(key [sha256.Size]byte, message []byte) (sum [sha256.Size]byte) {
-	for _, pad := range [...]byte{0x36, 0x5c} {
-		input := make([]byte, sha256.BlockSize, sha256.BlockSize+bls12381.SizeOfGT)
-		copy(input, key[:])
-		for i := range input {
-			input[i] ^= pad
+	var buffer [sha256.BlockSize + bls12381.SizeOfGT]byte
+	for _, pad := range [...]uint64{0x3636363636363636, 0x5c5c5c5c5c5c5c5c} {
+		input := buffer[:sha256.BlockSize]
+		for i := 0; i < len(key); i += 8 {
+			binary.LittleEndian.PutUint64(input[i:], binary.LittleEndian.Uint64(key[i:])^pad)
+			binary.LittleEndian.PutUint64(input[len(key)+i:], pad)
 		}
 		sum = sha256.Sum256(append(input, message...))
 		message = sum[:]

@@ -106,7 +106,12 @@ func (a *auditor) deriveKeys(ctx context.Context, opener *endpoint, batch proof.
 		return nil, err
 	}
 	record.valueCount.Add(uint64(len(batch.Bids)))
-	keys, err := verifier.DeriveKeys(0, response.Msg.GetValues(), 0)
+	keys := make([]bid.Key, len(batch.Bids))
+	err = verifier.DeriveKeys(0, response.Msg.GetValues(), 0, func(position int, key bid.Key) bool {
+		keys[position] = key
+		_, err := batch.Bids[position].Decrypt(key)
+		return err == nil
+	})
 	if err != nil {
 		return nil, err
 	}

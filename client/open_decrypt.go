@@ -35,10 +35,11 @@ func newDecryptedBids(table *bidTable) *decryptedBids {
 	return d
 }
 
-func (d *decryptedBids) decryptBid(index uint32, key bid.Key, decrypter *bid.Decrypter) {
+func (d *decryptedBids) decryptBid(index uint32, key bid.Key, decrypter *bid.Decrypter) (isDecrypted bool) {
 	payload, err := decrypter.Decrypt(d.getBuffer(index), key)
 	d.keys[index].key, d.keys[index].isDecrypted = key, err == nil
 	d.opened[index].Payload, d.opened[index].Invalid = payload, err != nil
+	return err == nil
 }
 
 // decryptKeySources applies each key to the bid that indexes has at the same offset.

@@ -217,10 +217,11 @@ func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
 		d.workers[answer.worker].record.valueCount.Add(uint64(len(answer.values) / keypool.ValueSize))
 		d.decryptions = append(d.decryptions, o.exchange.keyPool.StartJob(ctx, o.getPriority(0), len(batches), func(batch int) {
 			first := answer.first + batch*keypool.VerifyBatchSize
+			var decrypter bid.Decrypter
 			// After an error some positions have no value, so Verify fails.
-			if keys, err := d.verifier.DeriveKeys(first, batches[batch], answer.worker); err == nil {
-				bids.decryptKeySources(o.table.keySources[first:], keys)
-			}
+			_ = d.verifier.DeriveKeys(first, batches[batch], answer.worker, func(position int, key bid.Key) bool {
+				return bids.decryptBid(o.table.keySources[position], key, &decrypter)
+			})
 		}))
 	}
 	d.answers = nil

@@ -10,6 +10,8 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/batchcheck"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // block is a run of consecutive positions that one task decodes.
@@ -93,7 +95,7 @@ func (t *positionTable) listAnswers() ([]answer, error) {
 type batch struct {
 	encapsulations []byte
 	terms          []batchcheck.Term
-	values         []bls12381.GT
+	values         []kernel.Value
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -131,5 +133,6 @@ func (b *batch) release() { batches.Put(b) }
 
 // deriveKey returns the key that follows from b.values[index].
 func (b *batch) deriveKey(target *bid.Target, index int) bid.Key {
-	return deriveKey(target, &b.values[index], b.encapsulations[index*EncapsulationSize:])
+	encapsulation := b.encapsulations[index*EncapsulationSize:]
+	return target.DeriveKeyFromBytes(&b.values[index], network.Identity(encapsulation), network.G1(encapsulation[traderSize:]))
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
 )
 
 func (f *roundFixture) prepareVerifier() *Preparation {
@@ -20,8 +22,8 @@ func TestHonestValuesPassAPreparedCheck(t *testing.T) {
 	values, err := v.ComputeValues(t.Context(), livePriority, 5, len(f.bids)-5, f.waitOpener)
 	require.NoError(t, err)
 	require.Equal(t, f.values[5*ValueSize:], values)
-	keys, err := v.DeriveKeys(0, f.values, 0)
-	require.NoError(t, err)
+	keys := make([]bid.Key, len(f.bids))
+	require.NoError(t, v.DeriveKeys(0, f.values, 0, f.collectKeys(keys)))
 	f.requireDecryption(keys)
 	v.StartPairings(t.Context(), livePriority, f.opener)
 	hasPassed, err := v.runTests(t.Context(), livePriority, v.check, <-v.pairingJob)
@@ -34,8 +36,7 @@ func TestAPreparedCheckFindsAWrongValue(t *testing.T) {
 	v, _ := f.pool.Resume(t.Context(), f.prepareVerifier(), f.target, f.encapsulations)
 	expected := f.deriveLocalKeys()[VerifyBatchSize]
 	copy(f.getValue(VerifyBatchSize), f.getValue(0))
-	_, err := v.DeriveKeys(0, f.values, 2)
-	require.NoError(t, err)
+	require.NoError(t, v.DeriveKeys(0, f.values, 2, acceptKey))
 	v.StartPairings(t.Context(), livePriority, f.opener)
 	corrections, err := v.Verify(t.Context(), livePriority)
 	require.NoError(t, err)

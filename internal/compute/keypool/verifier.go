@@ -27,7 +27,7 @@ const VerifyBatchSize = batchcheck.BatchSize
 //
 //  1. AddEncapsulations runs as the bids arrive, before the trigger.
 //  2. StartPairings follows the last of those calls, once the round key is known.
-//  3. DeriveKeys takes one value for each position, and returns provisional keys.
+//  3. DeriveKeys takes one value for each position, and yields provisional keys.
 //  4. Verify follows the last of those calls, and corrects the keys that were wrong.
 //
 // The caller must have verified the round key of every opener that it passes.
@@ -109,30 +109,52 @@ func (v *Verifier) ComputeValues(ctx context.Context, priority Priority, first, 
 	})
 }
 
-// DeriveKeys returns provisional keys for the concatenated values that worker has sent for the positions from first on. Nothing
+// DeriveKeys passes to tryKey the provisional keys for the concatenated values that worker has sent for the positions from first on. Nothing
 // that they decrypt may be used before Verify. It retains values, runs on the calling goroutine, and may be a task of the pool.
-func (v *Verifier) DeriveKeys(first int, values []byte, worker int) ([]bid.Key, error) {
+//
+// tryKey reports whether the key decrypts the bid. If not, and if the kernel has erred, it gets a second key for that position.
+func (v *Verifier) DeriveKeys(first int, values []byte, worker int, tryKey func(position int, key bid.Key) bool) error {
 	if len(values)%ValueSize != 0 {
-		return nil, fmt.Errorf("values has %d bytes, expected a multiple of %d", len(values), ValueSize)
+		return fmt.Errorf("values has %d bytes, expected a multiple of %d", len(values), ValueSize)
 	}
 	if err := v.positions.checkRange(first, len(values)/ValueSize); err != nil {
-		return nil, err
+		return err
 	}
 	v.check.Start(v.positions.getCount())
-	keys := make([]bid.Key, 0, len(values)/ValueSize)
 	for chunk := range slices.Chunk(values, VerifyBatchSize*ValueSize) {
-		added := answer{first: first + len(keys), worker: worker, values: chunk}
+		added := answer{first: first, worker: worker, values: chunk}
 		if err := v.positions.addAnswer(added); err != nil {
-			return nil, err
+			return err
 		}
 		b := v.positions.readBatch(added.first, added.getEnd())
 		v.check.AddValues(b.terms, chunk, b.values)
-		for i := range b.values {
-			keys = append(keys, b.deriveKey(&v.target, i))
-		}
+		v.tryKeys(added, b, tryKey)
 		b.release()
+		first = added.getEnd()
 	}
-	return keys, nil
+	return nil
+}
+
+// tryKeys has gnark-crypto decompress each value whose key fails, because an error of the kernel would cost a trader its bid.
+func (v *Verifier) tryKeys(received answer, b *batch, tryKey func(position int, key bid.Key) bool) {
+	var failedIndexes []int
+	var encoded []byte
+	for i := range b.values {
+		if !tryKey(received.first+i, b.deriveKey(&v.target, i)) && !b.terms[i].IsIdentity() {
+			failedIndexes, encoded = append(failedIndexes, i), append(encoded, received.values[i*ValueSize:][:ValueSize]...)
+		}
+	}
+	if len(failedIndexes) == 0 {
+		return
+	}
+	references := make([]bls12381.GT, len(failedIndexes))
+	pairing.DecompressValues(references, encoded)
+	for j, i := range failedIndexes {
+		if reference := references[j].Bytes(); reference != b.values[i] {
+			b.values[i] = reference
+			tryKey(received.first+i, b.deriveKey(&v.target, i))
+		}
+	}
 }
 
 // Verify returns a correction for each wrong value and each point outside G1. All other keys are then final. It may be called once.
@@ -235,10 +257,12 @@ func (v *Verifier) correctAnswers(ctx context.Context, priority Priority, answer
 // recomputeAnswer blames the worker only for a value that differs from the pairing, and never for a failed test alone.
 func (v *Verifier) recomputeAnswer(received answer, b *batch) (corrections []Correction) {
 	points := v.listValidPoints(received)
-	v.key.PairConfirmed(points, b.values)
-	expected := pairing.CompressValues(nil, b.values)
-	for i := range b.values {
+	values := make([]bls12381.GT, len(points))
+	v.key.PairConfirmed(points, values)
+	expected := pairing.CompressValues(nil, values)
+	for i := range values {
 		if !points[i].IsInfinity() && !bytes.Equal(received.values[i*ValueSize:][:ValueSize], expected[i*ValueSize:][:ValueSize]) {
+			b.values[i] = values[i].Bytes()
 			corrections = append(corrections, Correction{Position: received.first + i, Worker: received.worker, Key: b.deriveKey(&v.target, i)})
 		}
 	}

@@ -73,15 +73,24 @@ func (f *roundFixture) newVerifier() *Verifier {
 	return v
 }
 
+func acceptKey(int, bid.Key) bool { return true }
+
+// collectKeys returns a tryKey that stores each position's last key in keys.
+func (f *roundFixture) collectKeys(keys []bid.Key) func(int, bid.Key) bool {
+	return func(position int, key bid.Key) bool {
+		keys[position] = key
+		_, err := f.bids[position].Decrypt(key)
+		return err == nil
+	}
+}
+
 // deriveVerifiedKeys returns the final keys, and the worker that was blamed for each corrected position.
 func (f *roundFixture) deriveVerifiedKeys() (keys []bid.Key, blamedWorkers map[int]int) {
 	v := f.newVerifier()
 	v.StartPairings(f.Context(), livePriority, f.opener)
 	keys, blamedWorkers = make([]bid.Key, len(f.bids)), map[int]int{}
 	require.NoError(f, f.pool.RunRanges(f.Context(), livePriority, len(keys), answerSize, func(first, end int) {
-		provisional, err := v.DeriveKeys(first, f.values[first*ValueSize:end*ValueSize], first/answerSize%workerCount)
-		assert.NoError(f, err)
-		copy(keys[first:], provisional)
+		assert.NoError(f, v.DeriveKeys(first, f.values[first*ValueSize:end*ValueSize], first/answerSize%workerCount, f.collectKeys(keys)))
 	}))
 	corrections, err := v.Verify(f.Context(), livePriority)
 	require.NoError(f, err)
@@ -126,12 +135,23 @@ func TestHonestValuesGiveTheBidKeys(t *testing.T) {
 func TestHonestValuesPassTheFirstCheck(t *testing.T) {
 	f := newRoundFixture(t, 2, 100)
 	v := f.newVerifier()
-	_, err := v.DeriveKeys(0, f.values, 0)
-	require.NoError(t, err)
+	require.NoError(t, v.DeriveKeys(0, f.values, 0, acceptKey))
 	v.StartPairings(t.Context(), livePriority, f.opener)
 	hasPassed, err := v.runTests(t.Context(), livePriority, v.check, <-v.pairingJob)
 	require.NoError(t, err)
 	require.True(t, hasPassed)
+}
+
+func TestAnErrorOfTheKernelInADecompressedValueIsCorrected(t *testing.T) {
+	f := newRoundFixture(t, 2, 10)
+	v, keys, received := f.newVerifier(), make([]bid.Key, len(f.bids)), answer{values: f.values}
+	b := v.positions.readBatch(0, len(keys))
+	v.check.Start(len(keys))
+	v.check.AddValues(b.terms, f.values, b.values)
+	b.values[2][0] ^= 1
+	b.values[7] = new(bls12381.GT).SetOne().Bytes()
+	v.tryKeys(received, b, f.collectKeys(keys))
+	f.requireDecryption(keys)
 }
 
 func TestWrongValuesAreCorrectedAndAttributed(t *testing.T) {
@@ -209,8 +229,7 @@ func TestEachPositionTakesExactlyOneValue(t *testing.T) {
 	f := newRoundFixture(t, 2, 2)
 	v := f.newVerifier()
 	deriveKeys := func(first int, values []byte) error {
-		_, err := v.DeriveKeys(first, values, 0)
-		return err
+		return v.DeriveKeys(first, values, 0, acceptKey)
 	}
 	require.ErrorContains(t, deriveKeys(0, f.values[1:]), "values has 383 bytes")
 	require.ErrorContains(t, deriveKeys(1, f.values), "exceed the 2 that were added")

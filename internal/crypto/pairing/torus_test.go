@@ -10,6 +10,8 @@ import (
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
 )
 
 func TestValuesSurviveCompression(t *testing.T) {
@@ -46,6 +48,34 @@ func decompressByDefinition(encoded []byte) (z bls12381.GT) {
 	return *z.Div(&numerator, denominator.Conjugate(&numerator))
 }
 
+func requireKernelValues(t *testing.T, k *kernel.Kernel, encoded []byte, expected []bls12381.GT) {
+	values := make([]kernel.Value, len(expected))
+	k.DecompressValues(values, make([][2]kernel.Packed6, len(values)), encoded)
+	for i := range values {
+		require.Equal(t, expected[i].Bytes(), values[i], "%s: value %d of %d", k.Name, i, len(values))
+	}
+}
+
+// The coordinates include the extremes, and runs of ones that end at every bit, and so at each limb's boundary.
+func TestKernelsDecompressLikeTheReference(t *testing.T) {
+	random := rand.New(rand.NewPCG(15, 0))
+	for count := range kernel.MaxValueCount + 1 {
+		var encoded []byte
+		for range 4 * count {
+			var element fp.Element
+			ones := new(big.Int).Lsh(big.NewInt(1), random.UintN(fp.Bits))
+			ones.Sub(ones, big.NewInt(1))
+			choices := []*big.Int{new(big.Int), ones, new(big.Int).Sub(fp.Modulus(), ones), element.SetInt64(random.Int64()).Inverse(&element).BigInt(new(big.Int))}
+			encoded = append(encoded, choices[random.IntN(len(choices))].FillBytes(make([]byte, fp.Bytes))...)
+		}
+		expected := make([]bls12381.GT, count)
+		DecompressValues(expected, encoded)
+		for _, k := range kernel.Supported {
+			requireKernelValues(t, k, encoded, expected)
+		}
+	}
+}
+
 func FuzzDecompressValues(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{13})
 	valid := NewFixed(drawKey(random)).AppendValues(nil, drawPoints(random, 3))
@@ -64,6 +94,9 @@ func FuzzDecompressValues(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		values := make([]bls12381.GT, len(encoded)/ValueSize)
 		DecompressValues(values, encoded)
+		for _, k := range kernel.Supported {
+			requireKernelValues(t, k, encoded, values[:min(len(values), kernel.MaxValueCount)])
+		}
 		for i, z := range values {
 			own := encoded[i*ValueSize:][:ValueSize]
 			require.Equal(t, decompressByDefinition(own), z)
@@ -87,6 +120,14 @@ func BenchmarkTorus(b *testing.B) {
 			DecompressValues(values, encoded)
 		}
 	})
+	for _, k := range kernel.Supported {
+		results, factors := make([]kernel.Value, len(values)), make([][2]kernel.Packed6, len(values))
+		b.Run("decompress 64 with "+k.Name, func(b *testing.B) {
+			for b.Loop() {
+				k.DecompressValues(results, factors, encoded)
+			}
+		})
+	}
 	b.Run("compress 16", func(b *testing.B) {
 		for b.Loop() {
 			CompressValues(encoded[:0], values[:GroupSize])

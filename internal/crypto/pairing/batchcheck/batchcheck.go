@@ -18,16 +18,20 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
 )
 
 // BatchSize is the largest number of values in one call of AddValues. They share their field inversions.
-const BatchSize = 64
+const BatchSize = kernel.MaxValueCount
 
 // Term is what one Check needs of a point after AddPoints. It is small because a client holds millions during an outage.
 type Term struct {
 	weights    curve.Weights
 	isIdentity bool
 }
+
+// IsIdentity reports whether the point is invalid.
+func (t Term) IsIdentity() bool { return t.isIdentity }
 
 // Check gives one verdict on one set of values, and must not be used again: the verdict reveals something of the weights.
 //
@@ -75,32 +79,10 @@ func (c *Check) Start(valueCount int) (testCount int) {
 	return len(c.digits)
 }
 
-// decodedBatch is the scratch memory of AddValues. indexes lists the terms whose values are not 1.
-type decodedBatch struct {
-	parameters [BatchSize]bls12381.E6
-	indexes    [BatchSize]int
-}
-
-var decodedBatches = sync.Pool{New: func() any { return new(decodedBatch) }}
-
 // AddValues decompresses the claimed pairing of each of terms into values, and adds it to the tests. It takes each term once.
-func (c *Check) AddValues(terms []Term, encoded []byte, values []bls12381.GT) {
-	decoded := decodedBatches.Get().(*decodedBatch)
-	defer decodedBatches.Put(decoded)
-	pairing.DecompressWithParameters(values, decoded.parameters[:], encoded)
-	acceptedCount, indexes := len(terms), decoded.indexes[:0]
-	for i := range terms {
-		switch {
-		case terms[i].isIdentity:
-			values[i].SetOne()
-		case values[i].IsOne():
-			acceptedCount--
-		default:
-			indexes = append(indexes, i)
-		}
-	}
-	c.products.addValues(terms, decoded.parameters[:], indexes)
-	c.missingCount.Add(-int64(acceptedCount))
+// The tests do not cover the kernel's conversion of an encoding to its value.
+func (c *Check) AddValues(terms []Term, encoded []byte, values []kernel.Value) {
+	c.missingCount.Add(int64(c.products.addValues(terms, encoded, values) - len(terms)))
 }
 
 // PairSum computes the expected product. It uses gnark-crypto, because the workers run the same kernel as this process.

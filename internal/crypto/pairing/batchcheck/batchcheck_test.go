@@ -35,7 +35,7 @@ func newFixture(count int) *fixture {
 }
 
 func (f *fixture) addValues(check *Check, terms []Term, encoded []byte) {
-	values := make([]bls12381.GT, BatchSize)
+	values := make([]kernel.Value, BatchSize)
 	for batch := range slices.Chunk(terms, BatchSize) {
 		check.AddValues(batch, encoded, values[:len(batch)])
 		encoded = encoded[len(batch)*pairing.ValueSize:]
@@ -177,13 +177,15 @@ func TestProductsEqualThoseOfTheDecompressedValues(t *testing.T) {
 	f.points[3] = bls12381.G1Affine{}
 	clear(encoded[5*pairing.ValueSize:][:pairing.ValueSize])
 	forEachArithmetic(func(name string) {
-		check, values := newCheck(0), make([]bls12381.GT, BatchSize)
+		check, values := newCheck(0), make([]kernel.Value, BatchSize)
 		terms := check.AddPoints(f.points)
 		check.AddValues(terms, encoded, values)
 		for test, d := range check.digits {
 			expected := new(bls12381.GT).SetOne()
 			for i, term := range terms {
-				expected.Mul(expected, new(bls12381.GT).Exp(values[i], getValue(d, term.weights)))
+				var value bls12381.GT
+				require.NoError(t, value.SetBytes(values[i][:]))
+				expected.Mul(expected, value.Exp(value, getValue(d, term.weights)))
 			}
 			product, _ := check.products.computeProducts(test)
 			require.Equal(t, expected, divideByConjugate(&product), "%s: test %d", name, test)
@@ -286,7 +288,7 @@ func TestTheSignOfAWideDigitHasItsOwnTest(t *testing.T) {
 
 func BenchmarkCheck(b *testing.B) {
 	f := newFixture(BatchSize)
-	encoded := pairing.CompressValues(nil, f.values)
+	encoded, values := pairing.CompressValues(nil, f.values), make([]kernel.Value, BatchSize)
 	b.Run("AddPoints of 64", func(b *testing.B) {
 		for check := New(); b.Loop(); {
 			check.AddPoints(f.points)
@@ -297,7 +299,7 @@ func BenchmarkCheck(b *testing.B) {
 		terms := check.AddPoints(slices.Repeat(f.points, 100))
 		b.Run(name+"/AddValues of 64", func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				check.AddValues(terms[i%100*BatchSize:][:BatchSize], encoded, f.values)
+				check.AddValues(terms[i%100*BatchSize:][:BatchSize], encoded, values)
 			}
 		})
 		b.Run(name+"/RunTest", func(b *testing.B) {

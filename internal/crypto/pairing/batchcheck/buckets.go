@@ -21,8 +21,8 @@ const laneCount = pairing.BatchSize
 
 // products computes each test's product of weighted values.
 type products interface {
-	// addValues adds the value with parameters[i] under the weights of terms[i], for each i in indexes.
-	addValues(terms []Term, parameters []bls12381.E6, indexes []int)
+	// addValues is Check.AddValues, and returns the number of refused encodings.
+	addValues(terms []Term, encoded []byte, values []kernel.Value) (refusedCount int)
 	// computeProducts releases the buckets of test. Its results stand for the products under the digits and under their signs.
 	computeProducts(test int) (byDigit, bySign bls12381.GT)
 }
@@ -32,7 +32,7 @@ type arithmetic[V, P any] struct {
 	pack          func(z *V, x *bls12381.GT)
 	unpack        func(z *bls12381.GT, x *V)
 	multiply      func([]kernel.Multiplication[V, V])
-	packBothSigns func(z *[2]P, b *bls12381.E6)
+	decompress    func(values []kernel.Value, factors [][2]P, encoded []byte)
 	setTorus      func(z *V, b *P)
 	multiplyTorus func([]kernel.Multiplication[V, P])
 	// buffers holds values of type *buffer[V, P].
@@ -57,7 +57,7 @@ var newProducts = func() func([]digit) products {
 
 func newKernelArithmetic(k *kernel.Kernel) *arithmetic[kernel.Packed, kernel.Packed6] {
 	return &arithmetic[kernel.Packed, kernel.Packed6]{
-		pack: k.Pack, unpack: k.Unpack, multiply: k.MultiplyPacked, packBothSigns: k.PackBothSigns,
+		pack: k.Pack, unpack: k.Unpack, multiply: k.MultiplyPacked, decompress: k.DecompressValues,
 		setTorus: k.SetTorus, multiplyTorus: k.MultiplyTorus,
 	}
 }
@@ -69,13 +69,17 @@ func newReferenceArithmetic() *arithmetic[bls12381.GT, bls12381.GT] {
 			m.Product.Mul(m.Product, m.Factor)
 		}
 	}
-	packBothSigns := func(z *[2]bls12381.GT, b *bls12381.E6) {
-		z[0] = bls12381.GT{C0: *b}
-		z[0].C1.B1.SetOne()
-		z[1].Conjugate(&z[0])
+	decompress := func(values []kernel.Value, factors [][2]bls12381.GT, encoded []byte) {
+		elements, parameters := make([]bls12381.GT, BatchSize), make([]bls12381.E6, BatchSize)
+		pairing.DecompressWithParameters(elements[:len(values)], parameters, encoded)
+		for i := range values {
+			values[i], factors[i][0] = elements[i].Bytes(), bls12381.GT{C0: parameters[i]}
+			factors[i][0].C1.B1.SetOne()
+			factors[i][1].Conjugate(&factors[i][0])
+		}
 	}
 	return &arithmetic[bls12381.GT, bls12381.GT]{
-		pack: assign, unpack: assign, multiply: multiply, packBothSigns: packBothSigns, setTorus: assign, multiplyTorus: multiply,
+		pack: assign, unpack: assign, multiply: multiply, decompress: decompress, setTorus: assign, multiplyTorus: multiply,
 	}
 }
 
@@ -119,11 +123,21 @@ func (p *bucketProducts[V, P]) getTable(test int) *table[V] {
 	return p.tablesInUse[test]
 }
 
-func (p *bucketProducts[V, P]) addValues(terms []Term, parameters []bls12381.E6, indexes []int) {
-	b := p.getBuffer()
+var oneValue = new(bls12381.GT).SetOne().Bytes()
+
+func (p *bucketProducts[V, P]) addValues(terms []Term, encoded []byte, values []kernel.Value) (refusedCount int) {
+	b, indexes := p.getBuffer(), make([]int, 0, BatchSize)
 	defer p.buffers.Put(b)
-	for _, index := range indexes {
-		p.packBothSigns(&b.factors[index], &parameters[index])
+	p.decompress(values, b.factors[:len(values)], encoded)
+	for i := range terms {
+		switch {
+		case terms[i].isIdentity:
+			values[i] = oneValue
+		case values[i] == oneValue:
+			refusedCount++
+		default:
+			indexes = append(indexes, i)
+		}
 	}
 	for pendingTests := appendIndexes(make([]int, 0, maxTestCount), len(p.digits)); len(pendingTests) > 0; {
 		// A thread waits only if all the tests that it still needs are taken.
@@ -137,6 +151,7 @@ func (p *bucketProducts[V, P]) addValues(terms []Term, parameters []bls12381.E6,
 		p.mutexes[test].Unlock()
 		pendingTests = slices.Delete(pendingTests, position, position+1)
 	}
+	return refusedCount
 }
 
 func appendIndexes(indexes []int, count int) []int {

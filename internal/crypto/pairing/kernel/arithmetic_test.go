@@ -196,7 +196,8 @@ func TestConversionMatchesBigIntegers(t *testing.T) {
 
 func checkAlignment[E any](t *testing.T, e *engine[E], constants ...any) {
 	p, d := e.newPairerGroup()[0], e.newDecoder()
-	for _, pointer := range append(constants, p.arithmetic, p.pairerState, d.decoderState, e.newSummer().summerState, e.newPackedMultiplier().packedState) {
+	for _, pointer := range append(constants, p.arithmetic, p.pairerState, d.decoderState, e.newSummer().summerState,
+		e.newPackedMultiplier().packedState, e.newDecompressor().decompressorState) {
 		if offset := reflect.ValueOf(pointer).Pointer() % uintptr(8*e.laneCount); offset != 0 {
 			t.Errorf("%s: %T starts %d bytes into a vector", e.name, pointer, offset)
 		}

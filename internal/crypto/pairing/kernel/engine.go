@@ -79,6 +79,7 @@ func (e *engine[E]) register() {
 		return &multiplier[E]{field: field[E]{e.newArithmetic(), e.converter}, multiplierState: new(multiplierState[E])}
 	}}
 	packedMultipliers := sync.Pool{New: func() any { return e.newPackedMultiplier() }}
+	decompressors := sync.Pool{New: func() any { return e.newDecompressor() }}
 	Supported = append(Supported, &Kernel{
 		Name:           e.name,
 		LaneCount:      e.laneCount,
@@ -129,8 +130,12 @@ func (e *engine[E]) register() {
 			defer packedMultipliers.Put(m)
 			m.multiplyPacked(multiplications)
 		},
-		PackBothSigns: e.packBothSigns,
-		SetTorus:      e.setTorus,
+		DecompressValues: func(values []Value, factors [][2]Packed6, encoded []byte) {
+			d := decompressors.Get().(*decompressor[E])
+			defer decompressors.Put(d)
+			d.decompressValues(values, factors, encoded)
+		},
+		SetTorus: e.setTorus,
 		MultiplyTorus: func(multiplications []Multiplication[Packed, Packed6]) {
 			m := packedMultipliers.Get().(*packedMultiplier[E])
 			defer packedMultipliers.Put(m)

@@ -59,6 +59,12 @@ type Packed [12][8]uint64
 // Packed6 is Packed for an element of Fp6.
 type Packed6 [6][8]uint64
 
+// Value is an element of Fp12, encoded as by GT.Bytes.
+type Value = [bls12381.SizeOfGT]byte
+
+// MaxValueCount values of one call of DecompressValues share their field inversions.
+const MaxValueCount = 64
+
 // Multiplication multiplies Product by Factor.
 type Multiplication[V, F any] struct {
 	Product *V
@@ -111,8 +117,9 @@ type Kernel struct {
 	// one must not be an operand of another within such a batch.
 	MultiplyPacked func(multiplications []Multiplication[Packed, Packed])
 
-	// PackBothSigns sets z to b and −b.
-	PackBothSigns func(z *[2]Packed6, b *bls12381.E6)
+	// DecompressValues is pairing.DecompressValues for up to MaxValueCount values. It
+	// also sets factors[i] to the parameters b and −b of values[i], unless that is 1.
+	DecompressValues func(values []Value, factors [][2]Packed6, encoded []byte)
 
 	// SetTorus sets z to b + w³.
 	SetTorus func(z *Packed, b *Packed6)

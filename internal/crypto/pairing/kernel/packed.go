@@ -22,22 +22,14 @@ var evenIndexes, oddIndexes = [8]uint64{0, 2, 4, 6, 8, 10, 12, 14}, [8]uint64{1,
 
 func (c *converter) pack(z *Packed, x *bls12381.GT) {
 	for i, coefficient := range getCoefficients(x) {
-		c.packLimbs(&z[2*i], c.toLimbs(&coefficient.A0), 1)
-		c.packLimbs(&z[2*i+1], c.toLimbs(&coefficient.A1), 1)
-	}
-}
-
-func (c *converter) packBothSigns(z *[2]Packed6, b *bls12381.E6) {
-	for i, coordinate := range [...]*fp.Element{&b.B0.A0, &b.B0.A1, &b.B1.A0, &b.B1.A1, &b.B2.A0, &b.B2.A1} {
-		x := c.toLimbs(coordinate)
-		c.packLimbs(&z[0][i], x, 1)
-		c.packLimbs(&z[1][i], x, -1)
+		c.packLimbs(&z[2*i], c.toLimbs(&coefficient.A0))
+		c.packLimbs(&z[2*i+1], c.toLimbs(&coefficient.A1))
 	}
 }
 
 func (c *converter) setTorus(z *Packed, b *Packed6) {
 	*z = Packed{0: b[0], 1: b[1], 4: b[2], 5: b[3], 8: b[4], 9: b[5]}
-	c.packLimbs(&z[6], c.oneLimbs, 1)
+	c.packLimbs(&z[6], c.oneLimbs)
 }
 
 func (c *converter) unpack(z *bls12381.GT, x *Packed) {
@@ -46,11 +38,11 @@ func (c *converter) unpack(z *bls12381.GT, x *Packed) {
 	}
 }
 
-// packLimbs stores the bit patterns that the limbs of sign·x have in a lane.
-func (c *converter) packLimbs(z *[maxLimbCount]uint64, x limbs, sign int64) {
+// packLimbs stores the bit patterns that the limbs of x have in a lane.
+func (c *converter) packLimbs(z *[maxLimbCount]uint64, x limbs) {
 	for i, limb := range x {
-		if z[i] = uint64(sign * limb); c.hasFloatLimbs {
-			z[i] = math.Float64bits(float64(sign * limb))
+		if z[i] = uint64(limb); c.hasFloatLimbs {
+			z[i] = math.Float64bits(float64(limb))
 		}
 	}
 }

@@ -38,7 +38,7 @@ func TestAVX2CodeNeedsNoAVX512(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	allowed := regexp.MustCompile(`\.(LoadFloat64x4\(&f\[\d+\]\)\.Mul|(Load|As|Broadcast)(Float|Uint|Int)64x4|Store|Add|Sub|MulAdd|And|Or|Xor|ShiftRight|` +
+	allowed := regexp.MustCompile(`\.(LoadFloat64x4\(&f\[\d+\]\)\.Mul|(Load|As|Broadcast)(Float|Uint|Int)64x4|Store|Add|Sub|MulAdd|And|Or|Xor|Shift(Left|Right)|` +
 		`Interleave(Lo|Hi)Grouped|Select128FromPair|Pointer|LoadUint32x8)\(|halves\.Permute\(`)
 	if call := regexp.MustCompile(`\.[A-Z]\w*\(`).Find(allowed.ReplaceAll(source, nil)); call != nil {
 		t.Errorf("%s calls %s), which is not known to need only AVX2 and FMA", avx2Target.name, call)

@@ -35,6 +35,9 @@ var definitions = []definition{
 	{"squareMiller", "z *[6][2]element", "sets z to 4z²", defineSquareMiller},
 	{"multiplyLine", "z *[6][2]element, line *[2][2]element", "multiplies z by 2·(line[0] + line[1]·w² + w³)", defineMultiplyLine},
 	{"multiplyTorus", "z *[6][2]element, b *[3][2]element", "multiplies z by 4·(b + w³), for b in Fp6", defineMultiplyTorus},
+	{"startTorusValue", "b *[3][2]element, denominator, radix, one *element", "converts b[0] and b[1] from the limbs of splitWords, and sets b[2]/denominator to b2", defineStartTorusValue},
+	{"expandTorusValue", "b, odd *[3][2]element, denominator *element", "takes the inverse of that denominator, and sets b[2], odd to c, 2/m and ξ·d, and denominator to the norm of 2/m", defineExpandTorusValue},
+	{"finishTorusValue", "z *[6][2]element, b, odd *[3][2]element, inverse, one *element", "sets z to one·(b + w³)/(b − w³), given one over that denominator", defineFinishTorusValue},
 	{"divideConjugate", "z *[6][2]element, denominator *element", "sets z/denominator to z^(p⁶-1)", defineDivideConjugate},
 	{"squareCompressed", "z *[6][2]element", "updates coefficients 1, 2, 4 and 5 of the cyclotomic z to those of its square", defineSquareCompressed},
 	{"squareRemainder", "z *[6][2]element", "updates coefficients 0 and 3 of the cyclotomic z to those of its square", defineSquareRemainder},
@@ -122,6 +125,7 @@ func generateSource(t *target, definitions []definition) ([]byte, error) {
 	}
 	p.addBroadcast()
 	p.addTranspositions()
+	p.addWordConversions()
 	return p.formatFile()
 }
 

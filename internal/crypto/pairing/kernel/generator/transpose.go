@@ -21,6 +21,8 @@ func (p *program) addTranspositions() {
 		fmt.Sprintf("(*scratch%s) gather6(z *[3][2]element%[1]s, x *packedLanes6)", p.name), p.emitTransposition(6, locateLimb, locatePacked))
 	p.addFunction("scatter", "stores each lane of x in its element of z",
 		fmt.Sprintf("(*scratch%s) scatter(z *packedLanes, x *[6][2]element%[1]s)", p.name), p.emitTransposition(12, locatePacked, locateLimb))
+	p.addFunction("scatter6", "is scatter for Fp6",
+		fmt.Sprintf("(*scratch%s) scatter6(z *packedLanes6, x *[3][2]element%[1]s)", p.name), p.emitTransposition(6, locatePacked, locateLimb))
 }
 
 // rowLocator returns the address of one row of a block, or "" if the row lies above the top limb.
