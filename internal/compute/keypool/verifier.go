@@ -68,6 +68,9 @@ func (p *Pool) newVerifier(target bid.Target, check *batchcheck.Check) *Verifier
 
 // AddEncapsulations gives the next positions to concatenated encapsulations, which it retains, and queues their decoding.
 func (v *Verifier) AddEncapsulations(ctx context.Context, priority Priority, encapsulations []byte) {
+	if count := v.positions.getCount(); count < batchcheck.LargeValueCount && count+len(encapsulations)/EncapsulationSize >= batchcheck.LargeValueCount {
+		v.pool.StartJob(ctx, priority.forDecoding(), 1, func(int) { v.check.Allocate() })
+	}
 	var added []block
 	for chunk := range slices.Chunk(encapsulations, VerifyBatchSize*EncapsulationSize) {
 		v.pendingCount.Add(1)

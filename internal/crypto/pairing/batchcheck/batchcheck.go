@@ -79,6 +79,12 @@ func (c *Check) Start(valueCount int) (testCount int) {
 	return len(c.digits)
 }
 
+// Allocate is Start for at least LargeValueCount values, and also maps the 14 MB of their buckets, which AddValues otherwise does.
+func (c *Check) Allocate() {
+	c.Start(LargeValueCount)
+	c.products.allocate()
+}
+
 // AddValues decompresses the claimed pairing of each of terms into values, and adds it to the tests. It takes each term once.
 // The tests do not cover the kernel's conversion of an encoding to its value.
 func (c *Check) AddValues(terms []Term, encoded []byte, values []kernel.Value) {

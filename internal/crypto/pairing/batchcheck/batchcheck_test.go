@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/big"
 	"slices"
+	"sync"
 	"testing"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -165,6 +166,29 @@ func TestCorrectValuesPass(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestValuesWaitInAQueueWhileATestIsLocked(t *testing.T) {
+	f, check := newFixture(maxQueueLength+1), New()
+	check.Start(0)
+	products := newReferenceArithmetic().newProducts(check.digits).(*bucketProducts[bls12381.GT, bls12381.GT])
+	check.products = products
+	terms, encoded := check.AddPoints(f.points), pairing.CompressValues(nil, f.values)
+	addValue := func(i int) { f.addValues(check, terms[i:i+1], encoded[i*pairing.ValueSize:]) }
+	products.tests[1].mutex.Lock()
+	for i := range maxQueueLength {
+		addValue(i)
+	}
+	require.Len(t, products.tests[1].queue, maxQueueLength)
+	var overflow sync.WaitGroup
+	products.tests[2].mutex.Lock() // The last value stays in this queue until RunTest.
+	overflow.Go(func() { addValue(maxQueueLength) })
+	products.tests[1].mutex.Unlock()
+	overflow.Wait()
+	products.tests[2].mutex.Unlock()
+	check.Allocate()
+	require.Empty(t, f.listFailedTests(check))
+	require.True(t, check.HasPassed())
 }
 
 // The buckets multiply parameters, while the keys derive from the decompressed values, so the two must agree also outside GT.

@@ -3,9 +3,11 @@ package batchcheck
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
 )
@@ -16,11 +18,17 @@ import (
 // A bucket holds an element f of Fp12 that stands for f / conjugate(f). That map preserves products, and ignores factors
 // in Fp6. It takes b + w³ to the value with the parameter b, and −b + w³ to its inverse, and those factors are sparse.
 
-// laneCount multiplications run at once, and must be independent.
-const laneCount = pairing.BatchSize
+const (
+	// laneCount multiplications run at once, and must be independent.
+	laneCount = pairing.BatchSize
+	// maxQueueLength buffers take 6 MB, and last eight threads for about 5 ms while the holder of a test's mutex is preempted.
+	maxQueueLength = 128
+)
 
 // products computes each test's product of weighted values.
 type products interface {
+	// allocate makes the memory of the buckets resident.
+	allocate()
 	// addValues is Check.AddValues, and returns the number of refused encodings.
 	addValues(terms []Term, encoded []byte, values []kernel.Value) (refusedCount int)
 	// computeProducts releases the buckets of test. Its results stand for the products under the digits and under their signs.
@@ -35,16 +43,20 @@ type arithmetic[V, P any] struct {
 	decompress    func(values []kernel.Value, factors [][2]P, encoded []byte)
 	setTorus      func(z *V, b *P)
 	multiplyTorus func([]kernel.Multiplication[V, P])
-	// buffers holds values of type *buffer[V, P].
+	// buffers holds values of type *buffer[P].
 	buffers sync.Pool
 	// tables holds values of type *table[V], by the width of their digit.
 	tables [maxPlainWidth + 2]sync.Pool
 }
 
-type buffer[V, P any] struct {
+// buffer holds the values of one call of addValues, until every test has taken them.
+type buffer[P any] struct {
 	// factors has its own allocation, which aligns it to a cache line.
 	factors *[BatchSize][2]P
-	lanes   [laneCount]kernel.Multiplication[V, P]
+	weights [BatchSize]curve.Weights
+	// indexes lists the values that are not 1.
+	indexes        []int
+	referenceCount atomic.Int32
 }
 
 // newProducts uses the fastest arithmetic of this process.
@@ -84,14 +96,18 @@ func newReferenceArithmetic() *arithmetic[bls12381.GT, bls12381.GT] {
 }
 
 func (a *arithmetic[V, P]) newProducts(digits []digit) products {
-	return &bucketProducts[V, P]{arithmetic: a, digits: digits}
+	p := &bucketProducts[V, P]{a, make([]testState[V, P], len(digits))}
+	for test, d := range digits {
+		p.tests[test].digit, p.tests[test].queue = d, make(chan *buffer[P], maxQueueLength)
+	}
+	return p
 }
 
-func (a *arithmetic[V, P]) getBuffer() *buffer[V, P] {
-	if pooled, found := a.buffers.Get().(*buffer[V, P]); found {
+func (a *arithmetic[V, P]) getBuffer() *buffer[P] {
+	if pooled, found := a.buffers.Get().(*buffer[P]); found {
 		return pooled
 	}
-	return &buffer[V, P]{factors: new([BatchSize][2]P)}
+	return &buffer[P]{factors: new([BatchSize][2]P)}
 }
 
 // table holds the buckets of one test.
@@ -101,34 +117,51 @@ type table[V any] struct {
 	isUsed []bool
 }
 
-// bucketProducts shares one set of buckets between all threads. With a set
-// for each, the work after the last value would grow with their number.
+// testState has one table for all threads. With one for each, the work after the last value would grow with their number.
+// A thread that finds mutex taken leaves its buffer in queue, for the next holder.
+type testState[V, P any] struct {
+	digit digit
+	queue chan *buffer[P]
+
+	mutex sync.Mutex
+	table *table[V]
+	lanes [laneCount]kernel.Multiplication[V, P]
+}
+
 type bucketProducts[V, P any] struct {
 	*arithmetic[V, P]
-	digits      []digit
-	mutexes     [maxTestCount]sync.Mutex
-	tablesInUse [maxTestCount]*table[V]
+	tests []testState[V, P]
 }
 
 // getTable requires the mutex of test.
-func (p *bucketProducts[V, P]) getTable(test int) *table[V] {
-	if d := p.digits[test]; p.tablesInUse[test] == nil {
-		t, found := p.tables[d.width].Get().(*table[V])
-		if !found {
-			t = &table[V]{make([]V, d.getBucketCount()), make([]bool, d.getBucketCount())}
+func (p *bucketProducts[V, P]) getTable(test *testState[V, P]) *table[V] {
+	if test.table == nil {
+		t, found := p.tables[test.digit.width].Get().(*table[V])
+		if count := test.digit.getBucketCount(); !found {
+			t = &table[V]{make([]V, count), make([]bool, count)}
 		}
 		clear(t.isUsed)
-		p.tablesInUse[test] = t
+		test.table = t
 	}
-	return p.tablesInUse[test]
+	return test.table
+}
+
+func (p *bucketProducts[V, P]) allocate() {
+	for i := range p.tests {
+		test := &p.tests[i]
+		if test.mutex.Lock(); test.table == nil {
+			clear(p.getTable(test).buckets)
+		}
+		test.mutex.Unlock()
+	}
 }
 
 var oneValue = new(bls12381.GT).SetOne().Bytes()
 
 func (p *bucketProducts[V, P]) addValues(terms []Term, encoded []byte, values []kernel.Value) (refusedCount int) {
-	b, indexes := p.getBuffer(), make([]int, 0, BatchSize)
-	defer p.buffers.Put(b)
+	b := p.getBuffer()
 	p.decompress(values, b.factors[:len(values)], encoded)
+	b.indexes = b.indexes[:0]
 	for i := range terms {
 		switch {
 		case terms[i].isIdentity:
@@ -136,39 +169,46 @@ func (p *bucketProducts[V, P]) addValues(terms []Term, encoded []byte, values []
 		case values[i] == oneValue:
 			refusedCount++
 		default:
-			indexes = append(indexes, i)
+			b.indexes, b.weights[i] = append(b.indexes, i), terms[i].weights
 		}
 	}
-	for pendingTests := appendIndexes(make([]int, 0, maxTestCount), len(p.digits)); len(pendingTests) > 0; {
-		// A thread waits only if all the tests that it still needs are taken.
-		position := slices.IndexFunc(pendingTests, func(test int) bool { return p.mutexes[test].TryLock() })
-		if position < 0 {
-			position = 0
-			p.mutexes[pendingTests[0]].Lock()
-		}
-		test := pendingTests[position]
-		p.addToBuckets(test, terms, indexes, b)
-		p.mutexes[test].Unlock()
-		pendingTests = slices.Delete(pendingTests, position, position+1)
+	b.referenceCount.Store(int32(len(p.tests)))
+	for i := range p.tests {
+		p.addBuffer(&p.tests[i], b)
 	}
 	return refusedCount
 }
 
-func appendIndexes(indexes []int, count int) []int {
-	for index := range count {
-		indexes = append(indexes, index)
+// addBuffer waits for the mutex of test only if its queue is full.
+func (p *bucketProducts[V, P]) addBuffer(test *testState[V, P], b *buffer[P]) {
+	if !test.mutex.TryLock() {
+		select {
+		case test.queue <- b:
+			return
+		default:
+			test.mutex.Lock()
+		}
 	}
-	return indexes
+	defer test.mutex.Unlock()
+	p.addToBuckets(test, b)
+	p.drainQueue(test)
+}
+
+// drainQueue requires the mutex of test.
+func (p *bucketProducts[V, P]) drainQueue(test *testState[V, P]) {
+	for range len(test.queue) {
+		p.addToBuckets(test, <-test.queue)
+	}
 }
 
 // addToBuckets fills the lanes with the first pending values that have different buckets, until none is left.
-func (p *bucketProducts[V, P]) addToBuckets(test int, terms []Term, indexes []int, b *buffer[V, P]) {
+func (p *bucketProducts[V, P]) addToBuckets(test *testState[V, P], b *buffer[P]) {
 	t := p.getTable(test)
-	for pending := append(make([]int, 0, BatchSize), indexes...); len(pending) > 0; {
+	for pending := append(make([]int, 0, BatchSize), b.indexes...); len(pending) > 0; {
 		takenBuckets, doneCount := make([]int, 0, laneCount), 0
 		for position := 0; position < len(pending) && len(takenBuckets) < laneCount; position++ {
 			index := pending[position]
-			j, isNegative := p.digits[test].getBucket(&terms[index].weights)
+			j, isNegative := test.digit.getBucket(&b.weights[index])
 			switch factor := &b.factors[index][isNegative]; {
 			case !t.isUsed[j]:
 				t.isUsed[j] = true
@@ -176,23 +216,28 @@ func (p *bucketProducts[V, P]) addToBuckets(test int, terms []Term, indexes []in
 			case slices.Contains(takenBuckets, j):
 				continue
 			default:
-				b.lanes[len(takenBuckets)] = kernel.Multiplication[V, P]{Product: &t.buckets[j], Factor: factor}
+				test.lanes[len(takenBuckets)] = kernel.Multiplication[V, P]{Product: &t.buckets[j], Factor: factor}
 				takenBuckets = append(takenBuckets, j)
 			}
 			pending[position] = pending[doneCount]
 			doneCount++
 		}
-		p.multiplyTorus(b.lanes[:len(takenBuckets)])
+		p.multiplyTorus(test.lanes[:len(takenBuckets)])
 		pending = pending[doneCount:]
+	}
+	if b.referenceCount.Add(-1) == 0 {
+		p.buffers.Put(b)
 	}
 }
 
-func (p *bucketProducts[V, P]) computeProducts(test int) (byDigit, bySign bls12381.GT) {
-	p.mutexes[test].Lock()
-	defer p.mutexes[test].Unlock()
+func (p *bucketProducts[V, P]) computeProducts(index int) (byDigit, bySign bls12381.GT) {
+	test := &p.tests[index]
+	test.mutex.Lock()
+	defer test.mutex.Unlock()
+	p.drainQueue(test)
 	t, one := p.getTable(test), new(V)
-	p.tablesInUse[test] = nil
-	defer p.tables[p.digits[test].width].Put(t)
+	test.table = nil
+	defer p.tables[test.digit.width].Put(t)
 	p.pack(one, bySign.SetOne())
 	for j, isUsed := range t.isUsed {
 		if !isUsed {

@@ -6,6 +6,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
 )
 
+// LargeValueCount is the number of values from which a Check has its widest digits.
+const LargeValueCount = 1 << 16
+
 const (
 	weightSize = len(curve.Weights{})
 	// maxTestCount and minTestCount give digits of 8 and of at most 13 bits. The 2¹² magnitudes of the latter still differ modulo 4513.
@@ -22,7 +25,7 @@ type digit struct{ offset, width int }
 // follow the last value. From each threshold on, the wider digits give an earlier verdict on eight busy threads.
 func chooseTestCount(valueCount int) int {
 	switch {
-	case valueCount >= 1<<16:
+	case valueCount >= LargeValueCount:
 		return minTestCount
 	case valueCount >= 1<<13:
 		return minTestCount + 1
