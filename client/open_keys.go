@@ -101,11 +101,14 @@ func (d *deriver) handleRoundKey() error {
 	return nil
 }
 
-// getPriority returns the pool's priority for the round's work. The check has the sequence 0, so that it goes before the
-// client's own pairings. OpenRounds yields in order, so the later rounds of a backlog must not take the cores from the oldest.
-func (o *opening) getPriority(sequence uint32) keypool.Priority {
-	isLive := o.isUrgent() && o.throttle.isOldest()
-	return keypool.NewPriority(o.target.Round, isLive, maxPartKeys, o.triggerTime.Add(time.Duration(sequence))).WithSequence(sequence)
+// getPriority returns the pool's priority for the work that only the client can do.
+// OpenRounds yields in order, so the later rounds must not take the cores from the oldest.
+func (o *opening) getPriority() keypool.Priority {
+	if o.throttle.isOldest() {
+		return keypool.NewPriority(o.target.Round, o.isUrgent(), maxPartKeys, o.triggerTime)
+	}
+	// Round 0 is the lowest level of the live ones, and so above the oldest round's own pairings.
+	return keypool.NewPriority(0, o.isUrgent() && o.roundKey.Get() != nil, maxPartKeys, o.triggerTime)
 }
 
 // getLocalLimit returns the number of key sources up to which the client works alone.
@@ -125,7 +128,7 @@ func (d *deriver) addFetchedBids(ctx context.Context, hasAllBids bool) {
 	}
 	if count <= d.localLimit {
 		if hasAllBids && d.local == nil {
-			d.local = o.exchange.keyPool.NewLocalRound(ctx, o.getPriority(0), o.target, o.table.encodeEncapsulations(o.table.keySources))
+			d.local = o.exchange.keyPool.NewLocalRound(ctx, o.getPriority(), o.target, o.table.encodeEncapsulations(o.table.keySources))
 		}
 		return
 	}
@@ -137,17 +140,18 @@ func (d *deriver) addFetchedBids(ctx context.Context, hasAllBids bool) {
 		count -= count % keypool.VerifyBatchSize
 	}
 	if count > d.addedCount {
-		d.verifier.AddEncapsulations(ctx, o.getPriority(0), o.table.encodeEncapsulations(o.table.keySources[d.addedCount:count]))
+		d.verifier.AddEncapsulations(ctx, o.getPriority(), o.table.encodeEncapsulations(o.table.keySources[d.addedCount:count]))
 		d.addedCount = count
 	}
 	if o.isLive {
 		wakeup.Signal(o.exchange.client.keyConnections.requested)
 	}
 	d.updateGatewayWorkers()
+	d.updateLocalWorker()
 	d.addParts(ctx, isDue, hasAllBids)
 	if roundKey := o.roundKey.Get(); roundKey != nil && hasAllBids && !d.hasStartedPairings {
 		d.hasStartedPairings = true
-		d.verifier.StartPairings(ctx, o.getPriority(0), roundKey.Opener)
+		d.verifier.StartPairings(ctx, o.getPriority(), roundKey.Opener)
 	}
 }
 
@@ -191,7 +195,7 @@ func (d *deriver) reserveBuffer(ctx context.Context, size int) (release func()) 
 	o := d.opening
 	var reserved atomic.Pointer[valueBuffer]
 	if size == maxPartKeys && o.roundKey.Get() == nil {
-		o.exchange.keyPool.StartPreparation(ctx, o.getPriority(0), func() {
+		o.exchange.keyPool.StartPreparation(ctx, o.getPriority(), func() {
 			reserved.Store((*valueBuffer)(allocateResident[byte](len(valueBuffer{}))))
 		})
 	}
@@ -215,7 +219,7 @@ func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
 	for _, answer := range d.answers {
 		batches := slices.Collect(slices.Chunk(answer.values, keypool.VerifyBatchSize*keypool.ValueSize))
 		d.workers[answer.worker].record.valueCount.Add(uint64(len(answer.values) / keypool.ValueSize))
-		d.decryptions = append(d.decryptions, o.exchange.keyPool.StartJob(ctx, o.getPriority(0), len(batches), func(batch int) {
+		d.decryptions = append(d.decryptions, o.exchange.keyPool.StartJob(ctx, o.getPriority(), len(batches), func(batch int) {
 			first := answer.first + batch*keypool.VerifyBatchSize
 			var decrypter bid.Decrypter
 			// After an error some positions have no value, so Verify fails.
@@ -231,7 +235,7 @@ func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
 func (d *deriver) finishKeySources(ctx context.Context, bids *decryptedBids) error {
 	o, keySources := d.opening, d.opening.table.keySources
 	if d.local != nil {
-		keys, err := d.local.DeriveKeys(ctx, o.getPriority(0), o.roundKey.Get().Opener)
+		keys, err := d.local.DeriveKeys(ctx, o.getPriority(), o.roundKey.Get().Opener)
 		bids.decryptKeySources(keySources, keys)
 		return err
 	}
@@ -240,7 +244,7 @@ func (d *deriver) finishKeySources(ctx context.Context, bids *decryptedBids) err
 			return err
 		}
 	}
-	corrections, err := d.verifier.Verify(ctx, o.getPriority(0))
+	corrections, err := d.verifier.Verify(ctx, o.getPriority())
 	if err != nil {
 		return fmt.Errorf("verify the pairing values: %w", err)
 	}

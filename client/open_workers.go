@@ -85,6 +85,13 @@ func (d *deriver) updateGatewayWorkers() {
 	}
 }
 
+// updateLocalWorker gives the client no part while checks wait for its threads. It is then the bottleneck, and every pairing would delay the end.
+func (d *deriver) updateLocalWorker() {
+	o := d.opening
+	isBusy := o.roundKey.Get() != nil && o.exchange.keyPool.HasTasksBefore(o.getPriority().ForOwnPairings(0))
+	d.job.scheduler.SetEnabled(len(d.workers)-1, !isBusy)
+}
+
 // ReserveCores raises GOMAXPROCS above the number of cores, so that the client can compute bid keys on all of
 // them and still read answers at once. While every P is busy, Go polls the network only every 10 ms.
 // It affects the whole process, so it is not the default. A service should
@@ -120,7 +127,7 @@ func (o *opening) computeLocally(_, ctx context.Context, part keyPart, sequence 
 	if _, err := o.roundKey.WaitOpener(ctx); err != nil {
 		return nil, err
 	}
-	return o.deriver.verifier.ComputeValues(ctx, o.getPriority(1+sequence), part.first, len(part.indexes), o.roundKey.WaitOpener)
+	return o.deriver.verifier.ComputeValues(ctx, o.getPriority().ForOwnPairings(sequence), part.first, len(part.indexes), o.roundKey.WaitOpener)
 }
 
 // openerSession is one opener's part in one round.

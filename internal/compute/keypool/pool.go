@@ -24,7 +24,9 @@ import (
 
 // Levels of a Priority.
 const (
-	levelReplay = iota
+	// levelSpare is for a client's own pairings of a replayed round.
+	levelSpare = iota
+	levelReplay
 	// levelShort is for work that would otherwise wait behind replayed rounds for far longer than it takes.
 	levelShort
 	// levelLive plus the round is the level of a live round, so that a large round does not delay the next.
@@ -61,6 +63,16 @@ func (p Priority) WithSequence(sequence uint32) Priority {
 // forDecoding keeps the decoding for a future round behind the pairings of the current one.
 func (p Priority) forDecoding() Priority {
 	return Priority{level: min(p.level, levelShort), requestedAt: p.requestedAt}
+}
+
+// ForOwnPairings returns the priority of the pairings that a client computes beside its workers, in a round whose check has p.
+// Only the client can check, so they go behind the checks of later rounds too. Those of a live round stay ahead of any decoding for a later one.
+func (p Priority) ForOwnPairings(sequence uint32) Priority {
+	own := Priority{level: levelSpare, requestedAt: p.requestedAt.Add(1 + time.Duration(sequence))}
+	if p.level >= levelLive {
+		own.level = levelShort
+	}
+	return own
 }
 
 func (p Priority) compare(other Priority) int {
@@ -219,6 +231,13 @@ func (j *Job) Wait() error {
 	case <-j.ctx.Done():
 		return context.Cause(j.ctx)
 	}
+}
+
+// HasTasksBefore reports whether a task of a higher level than priority waits for a thread.
+func (p *Pool) HasTasksBefore(priority Priority) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.queue) > 0 && p.queue[0].priority.level > priority.level
 }
 
 // CountQueuedTasks returns the number of tasks that wait for a thread.
