@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -19,6 +20,8 @@ const (
 	distanceTimeout = 2 * hedgeDelay
 	// roundTripProbeCount is above 1 because a probe may include a handshake or a pause of either process.
 	roundTripProbeCount = 3
+	// A longer route replaces the estimate after three measurements. Fewer could all meet a queue.
+	roundTripSampleCount = 3 * roundTripProbeCount
 )
 
 // distanceMeter keeps the client's one estimate of each gateway's round trip, in endpoint.roundTrip. Submissions,
@@ -28,10 +31,13 @@ type distanceMeter struct {
 	requested chan struct{}
 	// nearestKnown is closed nearMargin after the first answer, and allKnown after the first measurement.
 	nearestKnown, allKnown chan struct{}
+	// rechecksNear is set by a client that opens live rounds with workers. A trader asks for
+	// measurements when its uplink is congested, which would make its own region look distant.
+	rechecksNear atomic.Bool
 }
 
 func newDistanceMeter(nodes *endpointPool) *distanceMeter {
-	return &distanceMeter{nodes, make(chan struct{}, 1), make(chan struct{}), make(chan struct{})}
+	return &distanceMeter{nodes: nodes, requested: make(chan struct{}, 1), nearestKnown: make(chan struct{}), allKnown: make(chan struct{})}
 }
 
 func (m *distanceMeter) requestMeasurement() { wakeup.Signal(m.requested) }
@@ -61,20 +67,23 @@ func (m *distanceMeter) measureOnRequest(ctx context.Context) {
 	}
 }
 
-// probeGateway times status calls, unless gateway is known to be in the client's region.
+// probeGateway times status calls, until one shows that gateway is in the client's region.
 func (m *distanceMeter) probeGateway(ctx context.Context, gateway *endpoint, onAnswer func()) {
+	if known := gateway.getRoundTrip(); known > 0 && known < nearMargin && !m.rechecksNear.Load() {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, roundTripProbeCount*probeTimeout)
 	defer cancel()
 	for range roundTripProbeCount {
-		if known := gateway.getRoundTrip(); known > 0 && known < nearMargin {
-			return
-		}
 		sentAt := time.Now()
 		if _, err := gateway.fetchStatus(ctx, m.nodes.getChain().ID); err != nil {
 			return
 		}
-		gateway.addRoundTrip(time.Since(sentAt))
-		onAnswer()
+		sample := time.Since(sentAt)
+		gateway.addRoundTrip(sample)
+		if onAnswer(); sample < nearMargin {
+			return
+		}
 	}
 }
 

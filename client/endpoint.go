@@ -55,8 +55,10 @@ type endpoint struct {
 	values tuvalov1connect.OpeningServiceClient
 	// failedAt is the Unix time in nanoseconds of the last failure, or 0 while healthy.
 	failedAt atomic.Int64
-	// roundTrip is the fastest probe of distanceMeter in nanoseconds, or 0. A mean would measure queues too.
+	// roundTrip is the lowest of roundTripSamples in nanoseconds, or 0. A mean would measure queues too.
 	roundTrip atomic.Int64
+	// roundTripSamples are the latest probes of distanceMeter.
+	roundTripSamples []time.Duration
 	// pendingBidCount counts the bids in this client's unanswered requests to the node.
 	pendingBidCount atomic.Int64
 }
@@ -76,7 +78,8 @@ func (e *endpoint) getRoundTrip() time.Duration { return time.Duration(e.roundTr
 
 // addRoundTrip has one caller at a time.
 func (e *endpoint) addRoundTrip(sample time.Duration) {
-	e.roundTrip.Store(int64(min(cmp.Or(e.getRoundTrip(), sample), sample)))
+	e.roundTripSamples = append(e.roundTripSamples[max(len(e.roundTripSamples)+1-roundTripSampleCount, 0):], sample)
+	e.roundTrip.Store(int64(slices.Min(e.roundTripSamples)))
 }
 
 // fetchStatus returns the node's report, provided that it is the expected node.

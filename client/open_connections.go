@@ -60,6 +60,7 @@ func (c *Client) maintainKeyConnections(ctx context.Context) {
 		return
 	case <-c.keyConnections.requested:
 	}
+	c.distances.rechecksNear.Store(true)
 	pools := make([]*endpointPool, keyConnectionCount)
 	for index := range pools {
 		pools[index] = newEndpointPool(c.GetChain, c.options)

@@ -50,3 +50,29 @@ func TestLiveRoundsOvertakeReplayedOnes(t *testing.T) {
 	}, order)
 	require.Zero(t, pool.CountQueuedTasks())
 }
+
+func TestOwnPairingsGoBehindTheChecksOfLaterRounds(t *testing.T) {
+	pool, now := New(1), time.Now()
+	var order []string
+	startJob := func(name string, priority Priority) *Job {
+		return pool.StartJob(t.Context(), priority, 1, func(int) { order = append(order, name) })
+	}
+	live, replayed := NewPriority(9, true, 1024, now), NewPriority(1, false, 1024, now)
+	last := startJob("replayed pairings", replayed.ForOwnPairings(0))
+	startJob("second live pairings", live.ForOwnPairings(1))
+	startJob("first live pairings", live.ForOwnPairings(0))
+	startJob("later decoding", NewPriority(10, true, 1024, now.Add(time.Second)).forDecoding())
+	startJob("later replayed check", NewPriority(2, false, 1024, now.Add(time.Second)))
+	require.False(t, pool.HasTasksBefore(live.ForOwnPairings(2)))
+	require.True(t, pool.HasTasksBefore(replayed.ForOwnPairings(1)))
+	startJob("later live check", NewPriority(0, true, 1024, now.Add(time.Second)))
+	require.True(t, pool.HasTasksBefore(live.ForOwnPairings(2)))
+
+	var thread sync.WaitGroup
+	thread.Go(func() { pool.Run(t.Context()) })
+	t.Cleanup(thread.Wait)
+	require.NoError(t, last.Wait())
+	require.Equal(t, []string{
+		"later live check", "first live pairings", "second live pairings", "later decoding", "later replayed check", "replayed pairings",
+	}, order)
+}
