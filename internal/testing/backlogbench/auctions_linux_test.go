@@ -20,7 +20,6 @@ import (
 )
 
 var (
-	keyperCount  = flag.Int("keypers", 64, "for BenchmarkAuctions")
 	auctionCount = flag.Int("auctions", 100, "the auctions that close and open at one round")
 	bidCount     = flag.Int("bids", 1000, "the bids of all auctions together, each with its own pairing")
 	openerCount  = flag.Int("openers", 0, "for BenchmarkAuctions")

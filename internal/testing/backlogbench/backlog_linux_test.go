@@ -5,29 +5,38 @@
 package backlogbench_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 var (
-	nodeBinary    = flag.String("node-binary", "", "the absolute path of the tuvalo-bench that runs the nodes")
-	directory     = flag.String("directory", "", "keep the devnet in this directory")
-	roundCount    = flag.Int("rounds", 600, "the rounds that the outage lasts")
-	marketCount   = flag.Int("markets", 1, "the markets, with five gateways each; the times are those of the default market")
-	stepRounds    = flag.Int("step-rounds", 3600, "the clocks advance by this many rounds at a time; 2 suits epochs of 20s")
-	epochDuration = flag.Duration("epoch-duration", time.Hour, "")
-	warmUp        = flag.Duration("warm-up", 40*time.Second, "the time in which the keypers save key shares ahead; an hour of them needs 75s")
+	nodeBinary     = flag.String("node-binary", "", "the absolute path of the tuvalo-bench that runs the nodes")
+	directory      = flag.String("directory", "", "keep the devnet in this directory")
+	keyperCount    = flag.Int("keypers", 64, "")
+	returningCount = flag.Int("returning", 1, "the keypers that return together; one fewer than a threshold wait for them")
+	period         = flag.Duration("period", time.Second, "")
+	profileSeconds = flag.Int("profile-seconds", 0, "write a CPU profile of this length to -directory for one node of each kind")
+	roundCount     = flag.Int("rounds", 600, "the rounds that the outage lasts")
+	marketCount    = flag.Int("markets", 1, "the markets, with five gateways each; the times are those of the default market")
+	stepRounds     = flag.Int("step-rounds", 3600, "the clocks advance by this many rounds at a time; 2 suits epochs of 20s")
+	epochDuration  = flag.Duration("epoch-duration", time.Hour, "")
+	warmUp         = flag.Duration("warm-up", 40*time.Second, "the time in which the keypers save key shares ahead; an hour of them needs 75s")
 )
 
 // stepInterval lets the registry extend the schedule once for each step.
@@ -56,6 +65,24 @@ func startCPUTimers(b *testing.B, nodes []*devnet.Node) func() []float64 {
 	}
 }
 
+// startProfiles returns a function that waits for the profiles of nodes.
+func startProfiles(ctx context.Context, b *testing.B, nodes ...*devnet.Node) func() {
+	var profiles errgroup.Group
+	for _, node := range nodes {
+		profiles.Go(func() error {
+			for {
+				profile, err := devnettest.FetchAdminPage(ctx, node, fmt.Sprint("/debug/pprof/profile?seconds=", *profileSeconds))
+				if err == nil {
+					return os.WriteFile(filepath.Join(*directory, node.Name+".pprof"), []byte(profile), 0o600)
+				} else if !wakeup.Sleep(ctx, 10*time.Millisecond) { // A starting node does not listen yet.
+					return err
+				}
+			}
+		})
+	}
+	return func() { require.NoError(b, profiles.Wait()) }
+}
+
 func setClockOffset(b *testing.B, nodes []*devnet.Node, offset time.Duration) {
 	for _, node := range nodes {
 		require.NoError(b, faultnode.WriteFaults(node.Config, faultnode.Faults{ClockOffset: offset}))
@@ -65,7 +92,7 @@ func setClockOffset(b *testing.B, nodes []*devnet.Node, offset time.Duration) {
 	}
 }
 
-// BenchmarkBacklog runs 43 of 64 keypers. All times count from the start of the process of the 43rd.
+// BenchmarkBacklog counts all times from the start of the returning keypers' processes.
 func BenchmarkBacklog(b *testing.B) {
 	if *nodeBinary == "" {
 		b.Skip("needs -node-binary")
@@ -76,11 +103,12 @@ func BenchmarkBacklog(b *testing.B) {
 		markets = append(markets, fmt.Sprint("m", index))
 	}
 	cluster := devnettest.Open(b, devnet.Options{
-		Directory: *directory, KeyperCount: 64, RegistryCount: 5, GatewayCount: 5, Markets: markets,
-		Period: time.Second, EpochDuration: *epochDuration, Command: []string{*nodeBinary},
+		Directory: *directory, KeyperCount: *keyperCount, RegistryCount: 5, GatewayCount: 5, Markets: markets,
+		Period: *period, EpochDuration: *epochDuration, Command: []string{*nodeBinary},
 	})
-	keypers := cluster.GetNodes(network.RoleKeyper)[:cluster.Genesis.Roster.Threshold]
-	returning, replicas := keypers[0], cluster.GetNodes(network.RoleRegistry, network.RoleGateway)
+	keypers := cluster.GetNodes(network.RoleKeyper)[:cluster.Genesis.Roster.Threshold-1+*returningCount]
+	returning, waiting := keypers[:*returningCount], keypers[*returningCount:]
+	replicas := cluster.GetNodes(network.RoleRegistry, network.RoleGateway)
 	setClockOffset(b, slices.Concat(replicas, keypers), 0)
 	for _, node := range slices.Concat(replicas, keypers) {
 		require.NoError(b, node.Start())
@@ -89,11 +117,13 @@ func BenchmarkBacklog(b *testing.B) {
 	connection, _ := devnettest.Connect(b, cluster)
 	latest, err := connection.GetLatestRelease(ctx)
 	require.NoError(b, err)
-	first := latest.Round + network.Round(*warmUp/time.Second) + 1
+	first := latest.Round + network.Round(*warmUp / *period) + 1
 	_, err = connection.GetProof(ctx, first-1)
 	require.NoError(b, err)
 
-	returning.Kill()
+	for _, node := range returning {
+		node.Kill()
+	}
 	last, watchResult := first+network.Round(*roundCount)-1, make(chan error, 1)
 	go func() {
 		for release, err := range connection.WatchReleases(ctx, first) {
@@ -105,7 +135,7 @@ func BenchmarkBacklog(b *testing.B) {
 	}()
 	for skipped := 0; skipped < *roundCount; time.Sleep(stepInterval) {
 		skipped = min(skipped+*stepRounds, *roundCount)
-		setClockOffset(b, replicas, time.Duration(skipped)*time.Second)
+		setClockOffset(b, replicas, time.Duration(skipped)**period)
 	}
 	// The nodes come to rest, as in a real outage. The watch would prefetch these entries by its own clock.
 	time.Sleep(5 * time.Second)
@@ -114,17 +144,22 @@ func BenchmarkBacklog(b *testing.B) {
 		require.NoError(b, err)
 	}
 
-	readKeypers, readGateways := startCPUTimers(b, keypers[1:]), startCPUTimers(b, cluster.GetNodes(network.RoleGateway))
+	readKeypers, readGateways := startCPUTimers(b, waiting), startCPUTimers(b, cluster.GetNodes(network.RoleGateway))
 	start := time.Now()
 	report := func(stage string) {
 		b.ReportMetric(float64(time.Since(start).Milliseconds()), stage+"-ms")
-		b.ReportMetric(readCPUMillis(b, returning)[0], stage+"-returning-keyper-cpu-ms")
-		b.ReportMetric(readKeypers()[len(keypers)/2], stage+"-median-keyper-cpu-ms")
+		b.ReportMetric(slices.Max(readCPUMillis(b, returning...)), stage+"-returning-keyper-cpu-ms")
+		b.ReportMetric(readKeypers()[len(waiting)/2], stage+"-median-keyper-cpu-ms")
 		gatewayTimes := readGateways()
 		b.ReportMetric(gatewayTimes[len(gatewayTimes)/2], stage+"-median-gateway-cpu-ms")
 		b.ReportMetric(slices.Max(gatewayTimes), stage+"-busiest-gateway-cpu-ms")
 	}
-	require.NoError(b, returning.Start())
+	for _, node := range returning {
+		require.NoError(b, node.Start())
+	}
+	if *profileSeconds > 0 {
+		defer startProfiles(ctx, b, returning[0], waiting[0], replicas[0], replicas[len(replicas)-1])()
+	}
 	require.NoError(b, <-watchResult)
 	report("releases")
 	// Proofs are archived oldest first, so a sample shows when all are complete.
