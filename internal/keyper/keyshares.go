@@ -21,8 +21,8 @@ const (
 	minLeadRounds = 16
 	batchRounds   = 16
 	// One more batch per leadGrowthInterval extends the lead to maxLeadRounds, as far as the schedule allows.
-	// A keyper that returns after an hour at the default period then has its backlog's key shares on disk.
-	maxLeadRounds = 4096
+	// A keyper that returns after ten minutes at a period of 100 ms then has its backlog's key shares on disk.
+	maxLeadRounds = 8192
 	// Beyond slowLeadRounds the keyper has finished its start, and a batch is growthFactor times as large.
 	slowLeadRounds     = 640
 	growthFactor       = 4

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/priority"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -64,6 +65,10 @@ func (r *Releaser) update(apply func(now time.Time)) {
 		})
 	}
 	r.store.enqueue(output.Records, output.Shares)
+	r.store.dateArrivals(output.Arrivals)
+	if output.HasUnverifiedReleases {
+		wakeup.Signal(r.store.needsTimestamp)
+	}
 	if output.BacklogAdvanced {
 		r.recordBacklogProgress(now, r.GetReleasedThrough())
 	}

@@ -49,7 +49,9 @@ type store struct {
 	latestTimestamp timestamp
 	// pinnedTimestamps are those of releases that were saved without one, oldest first.
 	pinnedTimestamps []timestamp
-	queuedShares     []release.LoggedShare
+	// clockReadings are the results of the latest queries.
+	clockReadings []clockReading
+	queuedShares  []release.LoggedShare
 }
 
 // openStore opens both logs and returns the logged shares.

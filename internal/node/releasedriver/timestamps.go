@@ -8,14 +8,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// An attestation's time must not precede the moment at which its keyper served the release. The
+// An attestation's time must not precede the moment at which its keyper had the release and those before it. The
 // keyper's wall clock may be slow, and a trigger may be old when it arrives. So the keyper
-// queries the registry's clocks once it serves the release.
+// queries the registry's clocks once it serves the release. It also queries them while a backlog's
+// releases await their verification, and then uses the first query that began after their arrival.
 //
 // A release normally waits for that query and is saved with its attestation. While the registry
 // does not answer, releases are saved without one, and attested with the time of a later query.
@@ -25,6 +27,15 @@ const maxQueryInterval = 100 * time.Millisecond
 
 // maxPinnedTimestamps counts outages of the clocks. The releases of older ones get the latest time.
 const maxPinnedTimestamps = 256
+
+// maxClockReadings covers at least 50 s at a period of 100 ms or more.
+const maxClockReadings = 1024
+
+// clockReading is a Unix time that is not before the monotonic time queriedAt.
+type clockReading struct {
+	queriedAt   time.Time
+	boundMillis uint64
+}
 
 // timestamp states that the node served the releases of rounds no later than a Unix time.
 type timestamp struct {
@@ -69,15 +80,47 @@ func (t *timestamper) run(ctx context.Context) error {
 // timestampRounds reports whether the registry answered. The node must already serve the releases of rounds.
 func (t *timestamper) timestampRounds(ctx context.Context, rounds roundset.Set, sequence uint64) bool {
 	defer wakeup.Signal(t.store.wake)
+	queriedAt := time.Now()
 	bound, ok := t.queryClocks(ctx)
 	if ok {
 		// Rounding down would move the time before the bound.
-		t.store.setTimestamp(timestamp{rounds, uint64(bound.Add(time.Millisecond - 1).UnixMilli()), sequence})
+		boundMillis := uint64(bound.Add(time.Millisecond - 1).UnixMilli())
+		t.store.addClockReading(clockReading{queriedAt, boundMillis})
+		t.store.setTimestamp(timestamp{rounds, boundMillis, sequence})
 	}
 	if wasUnavailable := t.store.isClockUnavailable.Swap(!ok); !ok && !wasUnavailable && ctx.Err() == nil {
 		t.log.Warn("attestations are delayed: too few registry nodes report their clocks")
 	}
 	return ok
+}
+
+func (s *store) addClockReading(reading clockReading) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.clockReadings = append(s.clockReadings[max(len(s.clockReadings)-maxClockReadings+1, 0):], reading)
+}
+
+// dateArrivals gives each unsaved release the lowest time of the queries that began after its arrival, if there is one.
+func (s *store) dateArrivals(arrivals []release.Arrival) {
+	if len(arrivals) == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, arrival := range arrivals {
+		var heldAtMillis uint64
+		for _, reading := range s.clockReadings {
+			if reading.queriedAt.After(arrival.Time) && (heldAtMillis == 0 || reading.boundMillis < heldAtMillis) {
+				heldAtMillis = reading.boundMillis
+			}
+		}
+		for round := arrival.Rounds.First; round <= arrival.Rounds.Last; round++ {
+			if record, found := s.unsaved[round]; found && record.HeldAtMillis == 0 {
+				record.HeldAtMillis = heldAtMillis
+				s.unsaved[round] = record
+			}
+		}
+	}
 }
 
 func (s *store) setTimestamp(latest timestamp) {

@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -53,4 +55,18 @@ func TestReleaseThatWasSavedWithoutATimeKeepsThatOfTheNextQuery(t *testing.T) {
 		r.writer.queueLateAttestations()
 	}
 	require.Equal(t, uint64(1000), r.store.findTimestamp(1))
+}
+
+func TestLateVerifiedReleaseGetsTheTimeOfTheFirstQueryAfterItsArrival(t *testing.T) {
+	s, start := &store{unsaved: map[network.Round]roundlog.Record{1: {}, 2: {}, 3: {}, 4: {HeldAtMillis: 7}}}, time.Now()
+	// The queries end out of order.
+	for _, second := range []uint64{1, 3, 2} {
+		s.addClockReading(clockReading{start.Add(time.Duration(second) * time.Second), 1000 * second})
+	}
+	s.dateArrivals([]release.Arrival{
+		{Rounds: roundset.Range{First: 1, Last: 1}, Time: start},
+		{Rounds: roundset.Range{First: 2, Last: 2}, Time: start.Add(time.Second + 1)},
+		{Rounds: roundset.Range{First: 3, Last: 5}, Time: start.Add(3*time.Second + 1)},
+	})
+	require.Equal(t, map[network.Round]roundlog.Record{1: {HeldAtMillis: 1000}, 2: {HeldAtMillis: 2000}, 3: {}, 4: {HeldAtMillis: 7}}, s.unsaved)
 }

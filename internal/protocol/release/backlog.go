@@ -19,6 +19,11 @@ type backlogState struct {
 	isBehind bool
 	// stallAt is the time from which the divided rounds count as stalled.
 	stallAt time.Time
+	// isWindowFull is set if the last scan left rounds waiting for the window.
+	isWindowFull bool
+	// priorityJobCount counts the running jobs of trackPriorityJob. Spare work waits for them, and until spareWorkAt.
+	priorityJobCount int
+	spareWorkAt      time.Time
 	// partialBatchAt is the earliest time for the next small batch of claims.
 	partialBatchAt [stageCount]time.Time
 }
@@ -36,7 +41,8 @@ func (m *Machine) scanBacklog(now time.Time) {
 	if !m.backlog.needsScan || !m.isDue(now, m.backlog.scanAt) {
 		return
 	}
-	m.backlog.needsScan, m.backlog.scanAt = false, now.Add(scanInterval)
+	m.backlog.needsScan, m.backlog.scanAt = false, now.Add(max(scanInterval, m.getPassInterval()))
+	m.backlog.isWindowFull = false
 	var confirmed []network.Round
 	for _, state := range m.rounds {
 		if state.confirmed {
@@ -49,6 +55,7 @@ func (m *Machine) scanBacklog(now time.Time) {
 		for round := rounds.First; round <= rounds.Last; round++ {
 			// Later rounds wait for the older ones, so a full window must yield to them.
 			if capacity <= 0 && !m.unconfirmNewest(round) {
+				m.backlog.isWindowFull = true
 				return
 			}
 			if state := m.createRound(round); state != nil {

@@ -24,7 +24,7 @@ func startBacklog(cluster *releasetest.Cluster, runningCount, roundCount int) {
 func TestBacklogBeyondTheWindowIsReleasedWithEvenLoad(t *testing.T) {
 	t.Parallel()
 	cluster := newCluster(t, 16, 11, 1)
-	startBacklog(cluster, 11, 4500)
+	startBacklog(cluster, 11, 9000)
 	last := cluster.Trigger
 	cluster.Run(15 * time.Second)
 	cluster.RequireReleased(cluster.Nodes[:11], last)

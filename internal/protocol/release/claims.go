@@ -19,7 +19,8 @@ const (
 // claim is a combined value from a committee member or a gateway that has not been verified.
 type claim struct {
 	Value
-	sender *peer
+	sender     *peer
+	receivedAt time.Time
 }
 
 // addClaim keeps each member's or gateway's first combined value of a round and stage.
@@ -33,7 +34,8 @@ func (m *Machine) addClaim(now time.Time, sender *peer, value Value) {
 	} else if isMember || !m.admitRelay(&state.stages[value.Stage], sender) {
 		return
 	}
-	state.claims = append(state.claims, claim{Value: value, sender: sender})
+	state.claims = append(state.claims, claim{Value: value, sender: sender, receivedAt: now})
+	m.output.HasUnverifiedReleases = m.output.HasUnverifiedReleases || state.divided && value.Stage == StageSignature
 }
 
 // verification is the statements and values that prove one claim or release.
@@ -89,15 +91,17 @@ func verifyAll(backend Backend, items []*verification) {
 // isReleaseDeferrable reports whether the round is in a backlog and only a member's own copy
 // of its release is missing. Clients read the gateways' copies, so it waits until the node is
 // idle. A low priority would not do: with one core, Go shares it evenly between all jobs.
+// A combiner does not wait, because a false claim would hold up its combination.
 func (s *roundState) isReleaseDeferrable() bool {
-	return s.divided && s.key != nil && s.committee.isMember
+	return s.divided && s.key != nil && s.committee.isMember && !s.requestedAll
 }
 
 // verifyClaims starts jobs that verify one claim for each round at stage, oldest first.
 func (m *Machine) verifyClaims(now time.Time, stage Stage) {
 	var batch []*roundState
+	mayDoSpareWork := stage == StageSignature && m.mayDoSpareWork(now)
 	for _, state := range m.rounds {
-		if state.round > m.trigger {
+		if state.round > m.trigger || !m.hasIdleWorker() {
 			break
 		}
 		if len(state.claims) == 0 || state.verifyingClaim || state.getStage() != stage {
@@ -107,8 +111,11 @@ func (m *Machine) verifyClaims(now time.Time, stage Stage) {
 			m.startClaimBatch(batch)
 			batch = nil
 		}
-		if !m.hasIdleWorker() || (m.runningJobCount > 0 && state.isReleaseDeferrable()) {
+		if !m.hasIdleWorker() {
 			break
+		}
+		if state.isReleaseDeferrable() && (m.runningJobCount > 0 || !mayDoSpareWork) {
+			continue
 		}
 		state.claims = slices.DeleteFunc(state.claims, func(candidate claim) bool {
 			return candidate.sender.ignoreClaimsUntil.After(now) || (state.key != nil && (candidate.Stage == StageKey || candidate.Key != *state.key))
@@ -148,7 +155,9 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 	}
 	// A low priority for the only worker would delay every later job too.
 	isBackground := m.config.WorkerCount > 1 && len(batch) > 1 && batch[0].isReleaseDeferrable()
+	finishPriorityJob := m.trackPriorityJob(batch, batch[0].key == nil)
 	job := m.startJob(func() { verifyAll(m.config.Backend, items) }, func(now time.Time) {
+		finishPriorityJob(now)
 		for index, state := range batch {
 			state.verifyingClaim = false
 			m.recordProgress(now, state)
@@ -161,7 +170,7 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 				m.setKey(now, state, chosen.Key)
 			default:
 				m.forwardClaim(now, state, chosen.Value)
-				m.finishRound(state.newRelease(chosen.Key, chosen.Signature))
+				m.finishRound(state.newRelease(chosen.Key, chosen.Signature), chosen.receivedAt)
 			}
 		}
 	})

@@ -11,6 +11,8 @@ const (
 	// suspectDelay is how long a round waits for other shares before it checks
 	// those of members whose last checked share was invalid.
 	suspectDelay = 50 * time.Millisecond
+	// backlogCheckInterval separates the checks of a suspect's shares in a backlog. One valid share ends the suspicion.
+	backlogCheckInterval = 200 * time.Millisecond
 	// combineRetryDelay applies if valid shares combine to an invalid value,
 	// which only an inconsistent epoch record or a hardware fault can cause.
 	combineRetryDelay = time.Second
@@ -80,6 +82,9 @@ func (s *roundState) isOwnBacklogRound() bool { return s.divided && s.rank == 0 
 
 // combineOwnRounds combines the node's part of a backlog, in batches of rounds that have the same signers.
 func (m *Machine) combineOwnRounds(now time.Time) {
+	if !m.hasIdleWorker() {
+		return
+	}
 	var batches [][]*combination
 	var awaitsShares [stageCount]bool
 	for _, state := range m.rounds {
@@ -125,7 +130,9 @@ func (m *Machine) selectShares(now time.Time, state *roundState) *combination {
 		switch {
 		case candidate.share == nil || candidate.verdict == invalid:
 		case candidate.verdict == unchecked && state.committee.members[index].suspect:
-			suspects.add(index, candidate)
+			if !state.divided || m.isDue(now, state.committee.members[index].nextCheckAt) {
+				suspects.add(index, candidate)
+			}
 		case len(trusted.indexes) < threshold:
 			trusted.add(index, candidate)
 		}
@@ -136,8 +143,11 @@ func (m *Machine) selectShares(now time.Time, state *roundState) *combination {
 	if progress.checkAt.IsZero() {
 		progress.checkAt = now.Add(suspectDelay)
 	}
-	if !progress.checking && m.isDue(now, progress.checkAt) {
+	if len(suspects.indexes) > 0 && !progress.checking && m.isDue(now, progress.checkAt) {
 		progress.checking = true
+		for _, index := range suspects.indexes {
+			state.committee.members[index].nextCheckAt = now.Add(backlogCheckInterval)
+		}
 		statement := progress.statement
 		m.startJob(func() { suspects.checkShares(statement) }, func(time.Time) {
 			progress.checking = false
@@ -196,6 +206,6 @@ func (m *Machine) applyCombination(now time.Time, c *combination) {
 		m.setKey(now, state, c.value)
 	default:
 		m.announceValue(now, state, Value{Round: state.round, Stage: c.stage, Key: *state.key, Signature: c.value})
-		m.finishRound(state.newRelease(*state.key, c.value))
+		m.finishRound(state.newRelease(*state.key, c.value), now)
 	}
 }

@@ -36,7 +36,8 @@ const (
 	headWindow = 32
 	// backlogWindow bounds the unfinished rounds that are worked on at once, the
 	// other rounds whose messages are kept, and the releases kept for answers.
-	backlogWindow = 4096
+	// It covers ten minutes at a period of 100 ms.
+	backlogWindow = 8192
 	// maxIdleRounds bounds the old rounds that stay in memory while nobody works on them, as in an outage.
 	maxIdleRounds = 1024
 	// maxLiveStep is the largest advance of the trigger that counts as live
@@ -98,6 +99,10 @@ type Output struct {
 	// Keys are the keys that became known ahead of their releases.
 	Keys    []RoundKey
 	Records []Record
+	// Arrivals cover the rounds that have just become served long after their releases arrived.
+	Arrivals []Arrival
+	// HasUnverifiedReleases is set if releases have arrived that a later Output may list in Arrivals.
+	HasUnverifiedReleases bool
 	// Shares belong to stalled rounds. The driver may log them and pass them to
 	// HandleLoggedShare after a restart; nothing waits for that write.
 	Shares []LoggedShare
@@ -131,7 +136,8 @@ type Machine struct {
 	releasedThrough network.Round
 	signableThrough network.Round
 	// recent holds the latest releases, at their round modulo its length.
-	recent []network.Release
+	recent   []recentRelease
+	arrivals arrivalState
 	// rounds holds the unfinished rounds that have any state, in ascending order.
 	rounds []*roundState
 
@@ -156,7 +162,7 @@ func New(config Config) *Machine {
 		random:          random,
 		committees:      map[uint64]*committee{},
 		held:            config.Held,
-		recent:          make([]network.Release, backlogWindow),
+		recent:          make([]recentRelease, backlogWindow),
 		peersByIdentity: map[network.Identity]*peer{},
 		distance:        distance{remainingNearRounds: initialNearRounds},
 		sync:            syncState{syncer: rangesync.NewSyncer(random)},
@@ -273,7 +279,7 @@ func (m *Machine) HandleSaved(rounds roundset.Set) {
 // Flush advances every round and returns the accumulated output.
 func (m *Machine) Flush(now time.Time) Output {
 	// A pass costs time for each round, so in a backlog several messages share one.
-	delay := max(minFlushDelay, time.Duration(len(m.rounds))*flushDelayPerRound)
+	delay := max(minFlushDelay, m.getPassInterval())
 	if len(m.rounds) >= largeBacklog && !m.hasUrgentEvent && !m.isDue(now, m.flushedAt.Add(delay)) {
 		deadline := m.output.Deadline
 		m.output.Deadline = time.Time{}
@@ -285,6 +291,7 @@ func (m *Machine) Flush(now time.Time) Output {
 	// The workers go first to what other nodes wait for.
 	m.combineOwnRounds(now)
 	m.loadKeyShares(now)
+	m.computeKeyShares(now)
 	m.signKeys(now)
 	m.verifyClaims(now, StageKey)
 	m.verifyClaims(now, StageSignature)
@@ -294,6 +301,7 @@ func (m *Machine) Flush(now time.Time) Output {
 		if state.round > m.trigger {
 			break
 		}
+		m.takeOverLateKey(now, state)
 		if !state.isOwnBacklogRound() {
 			m.combineShares(now, state)
 		}
@@ -304,12 +312,18 @@ func (m *Machine) Flush(now time.Time) Output {
 	}
 	m.prepareNextRound(now)
 	m.advanceReleasedThrough()
+	m.listArrivals(now)
 	m.flushSync(now)
 	m.flushOutboxes(now)
 	m.output.BacklogAdvanced = m.output.BacklogAdvanced && m.hasLargeBacklog()
 	output := m.output
 	m.output = Output{}
 	return output
+}
+
+// getPassInterval returns the time by which visits to all unfinished rounds should be apart.
+func (m *Machine) getPassInterval() time.Duration {
+	return time.Duration(len(m.rounds)) * flushDelayPerRound
 }
 
 // isDue reports whether instant has passed. If not, it asks for a Flush then.
@@ -323,15 +337,15 @@ func (m *Machine) isDue(now, instant time.Time) bool {
 	return false
 }
 
-// finishRound records a verified release.
-func (m *Machine) finishRound(release network.Release) {
+// finishRound records a verified release, which the node had at receivedAt. That time is zero if it is unknown.
+func (m *Machine) finishRound(release network.Release, receivedAt time.Time) {
 	if m.held.Contains(release.Round) {
 		return
 	}
 	single := roundset.New(release.Round, release.Round)
 	m.held = m.held.Union(single)
 	if slot := &m.recent[release.Round%backlogWindow]; slot.Round < release.Round {
-		*slot = release
+		*slot = recentRelease{release, receivedAt}
 	}
 	if index, found := m.findRound(release.Round); found {
 		m.rounds[index].finished = true

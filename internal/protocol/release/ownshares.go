@@ -21,36 +21,40 @@ func (m *Machine) needsOwnShare(now time.Time, state *roundState, stage Stage) b
 }
 
 // loadKeyShares starts jobs that read the node's key shares, oldest round first.
+// Outside a large backlog they also compute the missing ones.
 func (m *Machine) loadKeyShares(now time.Time) {
+	isLarge := len(m.rounds) >= minSharedBacklog
+	mayCompute := func(state *roundState) bool { return state.confirmed && !(isLarge && state.divided) }
 	needsLoad := func(state *roundState) bool {
 		progress := &state.stages[StageKey]
-		// An unconfirmed round is looked up once; only confirmation can add its share.
-		isNeeded := state.confirmed || (progress.ownRetryAt.IsZero() && (state.live || len(progress.requesters) > 0))
+		// Any other round is looked up once; only a computation can add its share.
+		isNeeded := mayCompute(state) && (state.key == nil || !state.divided) ||
+			progress.ownRetryAt.IsZero() && (state.confirmed || state.live || len(progress.requesters) > 0)
 		return isNeeded && m.needsOwnShare(now, state, StageKey)
 	}
 	var batch []*roundState
 	for _, state := range m.rounds {
-		if !needsLoad(state) {
-			continue
-		}
-		if len(batch) == maxLoadBatch || len(batch) > 0 && batch[0].confirmed != state.confirmed {
-			m.startLoad(batch)
-			batch = nil
-		}
 		if !m.hasIdleWorker() {
 			return
 		}
+		if !needsLoad(state) {
+			continue
+		}
+		if len(batch) == maxLoadBatch || len(batch) > 0 && mayCompute(batch[0]) != mayCompute(state) {
+			m.startLoad(batch, mayCompute(batch[0]))
+			batch = nil
+		}
 		batch = append(batch, state)
 	}
-	if len(batch) > 0 {
-		m.startLoad(batch)
+	if len(batch) > 0 && m.hasIdleWorker() {
+		m.startLoad(batch, mayCompute(batch[0]))
 	}
 }
 
 // startLoad loads the key shares of batch in one job. Its rounds need not be consecutive:
 // a peer asks for scattered ones, whose shares would otherwise leave in a message each.
-func (m *Machine) startLoad(batch []*roundState) {
-	compute, retryDelay := batch[0].confirmed, time.Duration(0)
+func (m *Machine) startLoad(batch []*roundState, compute bool) {
+	var retryDelay time.Duration
 	if compute {
 		retryDelay = ownShareRetryDelay
 	}
@@ -84,9 +88,17 @@ func (m *Machine) advanceSignableThrough() {
 	}
 }
 
-// signKeys starts jobs that sign verified keys, oldest round first.
+// signKeys starts jobs that sign verified keys: first those of the node's duty, and then the others that still lack a release.
 func (m *Machine) signKeys(now time.Time) {
 	m.advanceSignableThrough()
+	m.signSelectedKeys(now, func(state *roundState) bool { return !m.isSpareSigner(now, state) })
+	if m.mayDoSpareWork(now) {
+		m.signSelectedKeys(now, func(state *roundState) bool { return !state.hasClaims() })
+	}
+}
+
+// signSelectedKeys goes through the rounds oldest first.
+func (m *Machine) signSelectedKeys(now time.Time, isSelected func(*roundState) bool) {
 	var batch []*roundState
 	var statements []Statement
 	startBatch := func() {
@@ -101,7 +113,7 @@ func (m *Machine) signKeys(now time.Time) {
 		if state.round > m.signableThrough || !m.hasIdleWorker() {
 			break
 		}
-		if state.key != nil && m.needsOwnShare(now, state, StageSignature) {
+		if state.key != nil && m.needsOwnShare(now, state, StageSignature) && isSelected(state) {
 			batch, statements = append(batch, state), append(statements, state.stages[StageSignature].statement)
 		}
 	}
@@ -116,7 +128,9 @@ func (m *Machine) produceShares(batch []*roundState, stage Stage, retryDelay tim
 		state.stages[stage].producingOwn = true
 	}
 	var shares []*Share
+	finishPriorityJob := m.trackPriorityJob(batch, batch[0].duty != dutySpare)
 	m.startJob(func() { shares = produce() }, func(now time.Time) {
+		finishPriorityJob(now)
 		for index, state := range batch {
 			progress := &state.stages[stage]
 			progress.producingOwn, progress.own = false, shares[index]

@@ -46,7 +46,8 @@ type peer struct {
 	advertised   roundset.Set
 	budget       *rate.Limiter
 	// suspect is set if the peer's last share that was checked singly was invalid.
-	suspect bool
+	suspect     bool
+	nextCheckAt time.Time
 	// ignoreClaimsUntil is set after an invalid combined value.
 	ignoreClaimsUntil time.Time
 	// deferredRequests wait for their rounds' schedule entries.

@@ -15,7 +15,8 @@ type roundState struct {
 	committee *committee
 	stages    [stageCount]stageState
 	// key is nil until it has been verified.
-	key *network.G2
+	key           *network.G2
+	keyVerifiedAt time.Time
 	// isKeyRelayPostponed is set at a gateway that has combined the key, but has not sent it to the members.
 	isKeyRelayPostponed bool
 	// isReleasePrepared is set once a job has been started for Backend.Prepare of the release.
@@ -37,6 +38,8 @@ type roundState struct {
 	// divided is set for a round of a backlog; rank orders its combiners, from 0.
 	divided bool
 	rank    int
+	// duty is decided when the node could first sign the round.
+	duty duty
 	// logged is set once the shares have been passed on in Output.Shares.
 	logged bool
 
@@ -229,12 +232,19 @@ func (m *Machine) setKey(now time.Time, state *roundState, key network.G2) {
 	if state.key != nil || state.finished {
 		return
 	}
-	state.key = &key
+	state.key, state.keyVerifiedAt = &key, now
 	if state.isPushed(now) && !state.divided {
 		m.recordKeyLatency(state, now.Sub(state.activatedAt))
 	}
 	state.stages[StageSignature].statement = m.config.Backend.NewStatement(state.entry.Epoch, state.round, &key)
 	state.stages[StageKey].slots = nil
+	if state.divided {
+		// The node no longer computes its key share, for which these wait.
+		for _, requester := range state.stages[StageKey].requesters {
+			requester.sendValue(Value{Round: state.round, Stage: StageKey, Key: key})
+		}
+		state.stages[StageKey].requesters = nil
+	}
 	m.output.Keys = append(m.output.Keys, RoundKey{Round: state.round, Key: key})
 }
 

@@ -1,6 +1,8 @@
 package release
 
 import (
+	"time"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -9,7 +11,7 @@ import (
 func (m *Machine) HandleVerifiedReleases(releases []network.Release) {
 	for _, release := range releases {
 		if release.Round <= m.trigger {
-			m.finishRound(release)
+			m.finishRound(release, time.Time{})
 			m.hasUrgentEvent = true
 		}
 	}

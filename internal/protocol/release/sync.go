@@ -23,7 +23,8 @@ type syncState struct {
 	syncer    *rangesync.Syncer
 	needsPlan bool
 	// planAt is the syncer's deadline, or that of a round's syncDelay.
-	planAt time.Time
+	planAt    time.Time
+	plannedAt time.Time
 	// responses await verification. The syncer bounds their number.
 	responses []response
 	verifying bool
@@ -68,6 +69,10 @@ func (m *Machine) flushSync(now time.Time) {
 	if !m.sync.needsPlan && (m.sync.planAt.IsZero() || !m.isDue(now, m.sync.planAt)) {
 		return
 	}
+	if len(m.rounds) >= minSharedBacklog && !m.isDue(now, m.sync.plannedAt.Add(m.getPassInterval())) {
+		return
+	}
+	m.sync.plannedAt = now
 	var excluded []network.Round
 	var retryAt time.Time
 	for _, state := range m.rounds {
@@ -138,7 +143,7 @@ func (m *Machine) verifyResponse(fetched response, isBackground bool) {
 		for _, batch := range batches {
 			for _, item := range batch {
 				if item.isValid {
-					m.finishRound(releases[0])
+					m.finishRound(releases[0], now)
 				} else {
 					m.counts.InvalidItems++
 				}

@@ -1,0 +1,117 @@
+package release
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// This file orders a member's work on a long backlog, so that the live members together do little more than a threshold
+// needs. It changes only the order: a member that has finished its part goes on to every round that is still unfinished,
+// so a slow, silent or lying member costs spareWorkDelay. See journal/backlog-of-short-rounds.md.
+
+const (
+	// A backlog below minSharedBacklog rounds takes about as long as spareWorkDelay.
+	minSharedBacklog = 1024
+	// spareWorkDelay lets the other members finish their parts, perhaps on the same cores.
+	spareWorkDelay = 150 * time.Millisecond
+	// A job below minPriorityBatch rounds postpones nothing, because live rounds cause such jobs without end.
+	minPriorityBatch = 32
+	// A key that is takeOverDelay later than its neighbours gets a second combiner.
+	takeOverDelay = 300 * time.Millisecond
+	// keyChunkRounds consecutive key shares are computed in one job, and share an fsync.
+	keyChunkRounds = 128
+)
+
+// duty tells whether the node is among the threshold of members that sign a round first.
+type duty uint8
+
+const (
+	dutyUndecided duty = iota
+	dutySigner
+	dutySpare
+)
+
+// isSpareSigner ranks the members that are live now. More are live than at the round's confirmation if many return together.
+// A member that hears fewer of them gives itself a lower rank, so different views leave no round short of signers.
+func (m *Machine) isSpareSigner(now time.Time, state *roundState) bool {
+	if state.duty == dutyUndecided {
+		state.duty = dutySigner
+		if state.divided && len(m.rounds) >= minSharedBacklog && state.computeRank(now) >= state.committee.threshold {
+			state.duty = dutySpare
+		}
+	}
+	return state.duty == dutySpare
+}
+
+// trackPriorityJob makes spare work wait for a job on batch, if isPriority. The job's end must call the result.
+func (m *Machine) trackPriorityJob(batch []*roundState, isPriority bool) func(now time.Time) {
+	if !isPriority || len(batch) < minPriorityBatch || len(m.rounds) < minSharedBacklog {
+		return func(time.Time) {}
+	}
+	m.backlog.priorityJobCount++
+	return func(now time.Time) {
+		m.backlog.priorityJobCount--
+		// The releases that would show the backlog's progress have not been verified meanwhile.
+		m.backlog.spareWorkAt, m.backlog.stallAt = now.Add(spareWorkDelay), now.Add(stallDelay)
+	}
+}
+
+// mayDoSpareWork reports whether the node may sign beyond its duty, and verify its own copies of a backlog's releases.
+// A full window advances only through the latter.
+func (m *Machine) mayDoSpareWork(now time.Time) bool {
+	return m.backlog.isWindowFull || m.backlog.priorityJobCount == 0 && m.isDue(now, m.backlog.spareWorkAt)
+}
+
+// computeKeyShares starts jobs that compute the key shares of a long backlog that loadKeyShares has not found.
+// With n live members beyond the threshold, one of any n+1 returning members suffices for a key.
+// So each starts with every (n+1)th chunk, and passes over the keys that have arrived since.
+func (m *Machine) computeKeyShares(now time.Time) {
+	if len(m.rounds) < minSharedBacklog || !m.hasIdleWorker() {
+		return
+	}
+	var chunks [][]*roundState
+	for _, state := range m.rounds {
+		isMissing := state.confirmed && state.divided && state.key == nil && !state.stages[StageKey].ownRetryAt.IsZero()
+		if !isMissing || state.hasClaims() || !m.needsOwnShare(now, state, StageKey) {
+			continue
+		}
+		if last := len(chunks) - 1; last >= 0 && chunks[last][0].round/keyChunkRounds == state.round/keyChunkRounds {
+			chunks[last] = append(chunks[last], state)
+		} else {
+			chunks = append(chunks, []*roundState{state})
+		}
+	}
+	slices.SortStableFunc(chunks, func(a, b []*roundState) int { return cmp.Compare(a[0].computeKeyPass(), b[0].computeKeyPass()) })
+	for ; len(chunks) > 0 && m.hasIdleWorker(); chunks = chunks[1:] {
+		m.startLoad(chunks[0], true)
+	}
+}
+
+// computeKeyPass returns the pass over the backlog, from 0, in which the node reaches the chunk of the round.
+func (s *roundState) computeKeyPass() network.Round {
+	position := 0
+	for _, member := range s.committee.members[:s.committee.self] {
+		if member.live {
+			position++
+		}
+	}
+	passCount := max(s.committee.countLive()-s.committee.threshold, 0) + 1
+	return (s.round/keyChunkRounds + network.Round(position)) % network.Round(passCount)
+}
+
+// takeOverLateKey makes the member of rank 1 a combiner of a round whose neighbours have long had their keys.
+// No later round can be signed before it, and a stall would show only once all other keys were verified.
+func (m *Machine) takeOverLateKey(now time.Time, state *roundState) {
+	if !state.divided || state.rank != 1 || state.key != nil || state.hasClaims() || len(m.rounds) < minSharedBacklog {
+		return
+	}
+	// These rounds are in other blocks of the same chunk, whose key shares are computed together.
+	for _, neighbour := range [...]network.Round{state.round ^ blockRounds, state.round ^ (2 * blockRounds)} {
+		if index, found := m.findRound(neighbour); found && m.rounds[index].key != nil && m.isDue(now, m.rounds[index].keyVerifiedAt.Add(takeOverDelay)) {
+			state.rank, state.requestAt, state.requestCount = 0, now, 0
+		}
+	}
+}
