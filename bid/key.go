@@ -75,8 +75,8 @@ func (t *Target) DeriveKeyFromBytes(secret *[bls12381.SizeOfGT]byte, trader netw
 		// Only an invalid point has this value. A trader could encrypt under any predictable key.
 		return newRandomKey()
 	}
-	info := digest.New("tuvalo/bid-key/v1").AddFixed(t.NetworkID[:]).AddFixed(t.EpochHash[:]).AddUint64(uint64(t.Round)).
-		AddFixed(trader[:]).AddFixed(point[:]).Sum()
+	input := append(append(digest.AppendDomain(make([]byte, 0, 192), "tuvalo/bid-key/v1"), t.NetworkID[:]...), t.EpochHash[:]...)
+	info := sha256.Sum256(append(append(binary.BigEndian.AppendUint64(input, uint64(t.Round)), trader[:]...), point[:]...))
 	// This is HKDF without a salt, for one block. Package hkdf would allocate 2 kB for each bid after the trigger.
 	extracted := computeHMAC([sha256.Size]byte{}, secret[:])
 	expansion := [len(info) + 1]byte{len(info): 1}
@@ -124,6 +124,10 @@ func decryptInto(destination, data []byte, key Key) ([]byte, error) {
 	if err != nil {
 		return nil, ErrInvalid
 	}
+	return removePadding(plaintext)
+}
+
+func removePadding(plaintext []byte) ([]byte, error) {
 	length, padded := int(binary.BigEndian.Uint16(plaintext)), plaintext[lengthSize:]
 	if getSizeClass(length) != len(padded) || !bytes.Equal(padded[length:], zeroPadding[length:len(padded)]) {
 		return nil, ErrInvalid

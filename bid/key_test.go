@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 func FuzzComputeHMAC(f *testing.F) {
@@ -18,4 +20,10 @@ func FuzzComputeHMAC(f *testing.F) {
 		expected.Write(message)
 		require.Equal(t, [sha256.Size]byte(expected.Sum(nil)), computeHMAC(key, message))
 	})
+}
+
+func TestDerivingAKeyAllocatesNothing(t *testing.T) {
+	var target Target
+	secret := [576]byte{1}
+	require.Zero(t, testing.AllocsPerRun(10, func() { target.DeriveKeyFromBytes(&secret, network.Identity{}, network.G1{}) }))
 }

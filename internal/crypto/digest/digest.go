@@ -15,8 +15,12 @@ type Builder struct{ input []byte }
 
 // New starts a digest under domain, which must be unique to one message type.
 func New(domain string) *Builder {
-	builder := &Builder{input: make([]byte, 0, 256)}
-	return builder.AddVariable([]byte(domain))
+	return &Builder{input: AppendDomain(make([]byte, 0, 256), domain)}
+}
+
+// AppendDomain starts the input of a digest for a caller that must not allocate, as a Builder does.
+func AppendDomain(input []byte, domain string) []byte {
+	return append(binary.BigEndian.AppendUint64(input, uint64(len(domain))), domain...)
 }
 
 // AddUint64 appends an integer.
