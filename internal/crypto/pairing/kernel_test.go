@@ -19,10 +19,10 @@ import (
 // A kernel that gave up on every point would still pass the other tests, through PairReference.
 func TestKernelLeavesOnlyTheIdentityToTheReference(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{8})
-	points, lines := drawPoints(random, 3*BatchSize), bls12381.PrecomputeLines(*drawKey(random))
+	points, q := drawPoints(random, 3*BatchSize), drawKey(random)
 	points[10] = bls12381.G1Affine{}
 	for _, k := range kernel.Supported {
-		failedIndexes := k.PrepareLines(&lines)(points, make([]bls12381.GT, len(points)))
+		failedIndexes := k.PreparePairing(q)(points, make([]bls12381.GT, len(points)))
 		if !slices.Equal(failedIndexes, []int{10}) || BatchSize%k.LaneCount != 0 {
 			t.Errorf("%s: failed indexes are %v, expected only 10; BatchSize is %d for %d lanes", k.Name, failedIndexes, BatchSize, k.LaneCount)
 		}
@@ -38,12 +38,13 @@ func TestPairRecomputesTheLanesThatTheKernelFailed(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{9})
 	q := drawKey(random)
 	fixed := NewFixed(q)
-	pair := fixed.pairAccelerated
-	fixed.pairAccelerated = func(points []bls12381.G1Affine, results []bls12381.GT) []int {
+	pair := fixed.getAccelerated()
+	failLane := func(points []bls12381.G1Affine, results []bls12381.GT) []int {
 		failedIndexes := pair(points, results)
 		results[5] = bls12381.GT{}
 		return append(failedIndexes, 5)
 	}
+	fixed.getAccelerated = func() kernel.PairFunc { return failLane }
 	checkPair(t, fixed, q, drawPoints(random, BatchSize))
 }
 

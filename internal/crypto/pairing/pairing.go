@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
@@ -119,17 +120,23 @@ func decodeReference(encoded *[48]byte) (bls12381.G1Affine, bool) {
 	return point, true
 }
 
-// Fixed holds the Miller-loop lines of one G2 point. It is safe for concurrent use.
+// lineTable is the result of gnark-crypto's PrecomputeLines.
+type lineTable = [2][len(bls12381.LoopCounter) - 1]bls12381.LineEvaluationAff
+
+// Fixed holds the Miller-loop functions of one G2 point. It is safe for concurrent use.
+//
+// Both forms are computed on first use, because a worker may need only the kernel's, and a client only gnark-crypto's.
 type Fixed struct {
-	lines           kernel.LineTable
-	pairAccelerated kernel.PairFunc
+	getLines       func() *lineTable
+	getAccelerated func() kernel.PairFunc
 }
 
-// NewFixed precomputes the lines of q, which must be in the G2 subgroup.
+// NewFixed returns the pairing with q, which must be in the G2 subgroup.
 func NewFixed(q *bls12381.G2Affine) *Fixed {
-	fixed := &Fixed{lines: bls12381.PrecomputeLines(*q)}
-	if accelerated != nil {
-		fixed.pairAccelerated = accelerated.PrepareLines(&fixed.lines)
+	point := *q
+	fixed := &Fixed{getLines: sync.OnceValue(func() *lineTable { return new(bls12381.PrecomputeLines(point)) })}
+	if !point.IsInfinity() {
+		fixed.getAccelerated = sync.OnceValue(func() kernel.PairFunc { return accelerated.PreparePairing(&point) })
 	}
 	return fixed
 }
@@ -141,8 +148,11 @@ func (f *Fixed) Pair(points []bls12381.G1Affine, results []bls12381.GT) {
 		panic(fmt.Sprintf("pairing: %d points for %d results", len(points), len(results)))
 	}
 	count := countKernelPairings(len(points))
+	if f.getAccelerated == nil {
+		count = 0
+	}
 	if count > 0 {
-		for _, i := range f.pairAccelerated(points[:count], results[:count]) {
+		for _, i := range f.getAccelerated()(points[:count], results[:count]) {
 			results[i] = f.PairReference(&points[i])
 		}
 	}
@@ -154,7 +164,7 @@ func (f *Fixed) Pair(points []bls12381.G1Affine, results []bls12381.GT) {
 // PairReference returns e(point, q), computed by gnark-crypto on every CPU.
 func (f *Fixed) PairReference(point *bls12381.G1Affine) bls12381.GT {
 	// PairFixedQ overwrites the lines with their values at the point, so it gets a copy.
-	result, err := bls12381.PairFixedQ([]bls12381.G1Affine{*point}, []kernel.LineTable{f.lines})
+	result, err := bls12381.PairFixedQ([]bls12381.G1Affine{*point}, []lineTable{*f.getLines()})
 	if err != nil {
 		panic(err) // PairFixedQ fails only if its two slices differ in length.
 	}

@@ -47,7 +47,7 @@ func CompressValues(encoded []byte, values []bls12381.GT) []byte {
 	for i := range values {
 		factors = append(factors, triple(values[i].C1.B1))
 	}
-	invertAll(factors)
+	kernel.InvertAll2(factors)
 	for i := range values {
 		var b0, b1 bls12381.E2
 		b0.SetOne().Sub(&b0, &values[i].C0.B0).Mul(&b0, &factors[i])
@@ -74,7 +74,7 @@ func DecompressWithParameters(values []bls12381.GT, parameters []bls12381.E6, en
 		parameters[i] = parseCoordinates((*[ValueSize]byte)(encoded[i*ValueSize:]))
 		denominators[i] = triple(*denominators[i].MulByNonResidue(&parameters[i].B1))
 	}
-	invertAll(denominators)
+	kernel.InvertAll2(denominators)
 	for i := range values {
 		var term bls12381.E2
 		b, c, d, denominator := &parameters[i], &values[i].C1.B0, &values[i].C1.B2, &denominators[i]
@@ -86,7 +86,7 @@ func DecompressWithParameters(values []bls12381.GT, parameters []bls12381.E6, en
 		*denominator = triple(*denominator)
 		denominator.Add(denominator, term.Double(&b.B0).Double(&term).Double(&term))
 	}
-	invertAll(denominators)
+	kernel.InvertAll2(denominators)
 	for i := range values {
 		var one bls12381.E2
 		z, m := &values[i], denominators[i].Double(&denominators[i])
@@ -115,17 +115,4 @@ func parseCoordinates(encoded *[ValueSize]byte) (b bls12381.E6) {
 func triple(x bls12381.E2) (z bls12381.E2) {
 	z.Double(&x).Add(&z, &x)
 	return z
-}
-
-// invertAll inverts values with one inversion in Fp. Zeros stay zero.
-func invertAll(values []bls12381.E2) {
-	norms := make([]fp.Element, 0, 64)
-	for i := range values {
-		var norm, square fp.Element
-		norms = append(norms, *norm.Square(&values[i].A0).Add(&norm, square.Square(&values[i].A1)))
-	}
-	kernel.InvertAll(norms)
-	for i := range values {
-		values[i].Conjugate(&values[i]).MulByElement(&values[i], &norms[i])
-	}
 }

@@ -92,7 +92,7 @@ func (c *checker[E]) check12(name string, z *fp12[E], setExpected func(lane int,
 }
 
 func (c *checker[E]) checkBaseField(firstPattern int) {
-	x, y, product, square := &c.line[0][0], &c.line[0][1], &c.line[1][0], &c.line[1][1]
+	x, y, product, square := &c.coefficients[0][0], &c.coefficients[0][1], &c.coefficients[1][0], &c.coefficients[1][1]
 	c.fill(x, firstPattern)
 	c.fill(y, firstPattern)
 	c.multiply(product, x, y)
@@ -107,6 +107,31 @@ func (c *checker[E]) checkBaseField(firstPattern int) {
 	}
 }
 
+func (c *checker[E]) checkSumsOfTerms(firstPattern int) {
+	z, monomials := &c.factor, &c.monomials[0]
+	for i := range monomials {
+		c.fill(&monomials[i], firstPattern)
+		c.fill(&c.coefficients[i][0], firstPattern)
+		c.fill(&c.coefficients[i][1], firstPattern)
+	}
+	for i, sumTerms := range []func(*[2]E, *[maxTermCount][2]E, *[maxTermCount]E){c.sumTerms2, c.sumTerms3, c.sumTerms4} {
+		sumTerms(z, &c.coefficients, monomials)
+		for part := range z {
+			c.checkReduced("sumTerms", &z[part])
+			for lane := range c.laneCount {
+				var expected fp.Element
+				for term := range i + 2 {
+					a, b := c.getLane(&c.coefficients[term][part], lane), c.getLane(&monomials[term], lane)
+					expected.Add(&expected, a.Mul(&a, &b))
+				}
+				if c.getLane(&z[part], lane) != expected {
+					c.t.Fatalf("lane %d of %d of a sum of %d terms differs from gnark-crypto", lane, c.laneCount, i+2)
+				}
+			}
+		}
+	}
+}
+
 func (c *checker[E]) checkTower(firstPattern int) {
 	x, y := &c.temporaries[0], &c.temporaries[1]
 	xs, ys := c.fill12(x, firstPattern), c.fill12(y, firstPattern)
@@ -116,12 +141,6 @@ func (c *checker[E]) checkTower(firstPattern int) {
 	xs = c.fill12(x, firstPattern)
 	c.squareMiller(x)
 	c.check12("squareMiller", x, func(lane int, expected *bls12381.GT) { expected.Double(&xs[lane]).Square(expected) })
-
-	xs = c.fill12(x, firstPattern)
-	c.multiplyLine(x, (*[2][2]E)(y[:2]))
-	c.check12("multiplyLine", x, func(lane int, expected *bls12381.GT) {
-		expected.Double(&xs[lane]).MulBy01(&ys[lane].C0.B0, &ys[lane].C1.B0)
-	})
 
 	xs = c.fill12(x, firstPattern)
 	c.multiplyTorus(x, (*[3][2]E)(y[:3]))
@@ -148,6 +167,7 @@ func (c *checker[E]) checkTower(firstPattern int) {
 func checkArithmetic[E any](t *testing.T, e *engine[E], seed uint64, prefix []byte) {
 	for firstPattern := 0; e.isSupported && firstPattern < maxLaneCount; firstPattern += e.laneCount {
 		newChecker(t, e, seed, prefix).checkBaseField(firstPattern)
+		newChecker(t, e, seed, prefix).checkSumsOfTerms(firstPattern)
 		newChecker(t, e, seed, prefix).checkTower(firstPattern)
 	}
 }
@@ -170,7 +190,7 @@ func FuzzArithmetic(f *testing.F) {
 func checkConversion[E any](t *testing.T, e *engine[E]) {
 	c := newChecker(t, e, 1, nil)
 	inverseRadix := new(big.Int).ModInverse(new(big.Int).Lsh(big.NewInt(1), c.radixBits), fp.Modulus())
-	x, copied := &c.line[0][0], &c.line[0][1]
+	x, copied := &c.coefficients[0][0], &c.coefficients[0][1]
 	for iteration := range 4000 {
 		lane, drawn, value := iteration%c.laneCount, c.drawLimbs(iteration%maxLaneCount), new(big.Int)
 		for _, limb := range slices.Backward(drawn[:]) {

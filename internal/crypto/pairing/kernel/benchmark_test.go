@@ -19,8 +19,7 @@ func benchmarkEngine[E any](b *testing.B, e *engine[E]) {
 	p := group[0]
 	x, y := &p.temporaries[0], &p.temporaries[1]
 	_, _, _, q := bls12381.Generators()
-	table := bls12381.PrecomputeLines(q)
-	lines := e.convertLines(&table)
+	functions := e.computeMillerFunctions(&q)
 	var points [maxLaneCount]bls12381.G1Affine
 	var encoded [maxLaneCount][fp.Bytes]byte
 	for i := range points {
@@ -35,10 +34,11 @@ func benchmarkEngine[E any](b *testing.B, e *engine[E]) {
 		{"multiply", func() { p.multiply(&x[0][0], &x[0][0], &y[0][0]) }},
 		{"multiply12", func() { p.multiply12(x, x, y) }},
 		{"squareMiller", func() { p.squareMiller(x) }},
-		{"multiplyLine", func() { p.multiplyLine(x, &p.line) }},
+		{"evaluateFunction", func() { p.evaluateFunction(x, &functions[2]) }},
+		{"computeMillerFunctions", func() { e.computeMillerFunctions(&q) }},
 		{"multiplyTorus", func() { p.multiplyTorus(x, (*[3][2]E)(y[:3])) }},
 		{"squareCompressed", func() { p.squareCompressed(x) }},
-		{"Pair", func() { group.pair(lines, points[:e.laneCount], results[:]) }},
+		{"Pair", func() { group.pair(functions, points[:e.laneCount], results[:]) }},
 		{"DecompressPoints", func() { d.decompressPoints(encoded[:e.laneCount], points[:]) }},
 		{"KeepSubgroupPoints", func() { d.keepSubgroupPoints(points[:e.laneCount]) }},
 		{"sumPoints of 64", func() { s.sumPoints(terms, signs) }},

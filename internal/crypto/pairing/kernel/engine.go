@@ -115,12 +115,12 @@ func (e *engine[E]) register() {
 			defer multipliers.Put(m)
 			return m.runLadders(ladders)
 		},
-		PrepareLines: func(table *LineTable) PairFunc {
-			lines := e.convertLines(table)
+		PreparePairing: func(q *bls12381.G2Affine) PairFunc {
+			functions := e.computeMillerFunctions(q)
 			return func(points []bls12381.G1Affine, results []bls12381.GT) []int {
 				p := pairers.Get().(*pairerGroup[E])
 				defer pairers.Put(p)
-				return p.pair(lines, points, results)
+				return p.pair(functions, points, results)
 			}
 		},
 		Pack:   e.pack,

@@ -20,11 +20,8 @@ import (
 
 //go:generate go run ./generator
 
-// LineTable is the result of gnark-crypto's PrecomputeLines.
-type LineTable = [2][len(bls12381.LoopCounter) - 1]bls12381.LineEvaluationAff
-
 // PairFunc sets results[i] to the pairing of points[i] with a fixed G2 point. It returns the indexes that
-// it could not compute because of a division by zero, which occurs if either point is the identity.
+// it could not compute because of a division by zero, which occurs for the identity.
 type PairFunc func(points []bls12381.G1Affine, results []bls12381.GT) (failedIndexes []int)
 
 const (
@@ -106,8 +103,8 @@ type Kernel struct {
 	// RunLadders returns the sums of up to LaneCount ladders of one length, with Z = 0 if an addition was exceptional.
 	RunLadders func(ladders []Ladder) []bls12381.G2Jac
 
-	// PrepareLines returns the pairing with the G2 point of table.
-	PrepareLines func(table *LineTable) PairFunc
+	// PreparePairing returns the pairing with q, which must be in G2 and not the identity.
+	PreparePairing func(q *bls12381.G2Affine) PairFunc
 
 	// Pack and Unpack convert from and to gnark-crypto's form.
 	Pack   func(z *Packed, x *bls12381.GT)

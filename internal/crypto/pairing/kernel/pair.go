@@ -31,32 +31,14 @@ func (c *converter) getFrobeniusFactors() (factors [2][6][2]limbs) {
 	return factors
 }
 
-// lineLimbs holds the Miller-loop lines of a G2 point in the order of their use. At the G1 point (x, y),
-// line i has the value lines[i][0]/y - lines[i][1]·(x/y)·w² + w³.
-type lineLimbs [][2][2]limbs
-
-func (c *converter) convertLines(table *LineTable) lineLimbs {
-	var lines lineLimbs
-	for step := stepCount - 1; step >= 0; step-- {
-		for k := range 1 + seedBits[step] {
-			line := &table[k][step]
-			lines = append(lines, [2][2]limbs{
-				{c.toLimbs(&line.R1.A0), c.toLimbs(&line.R1.A1)},
-				{c.toLimbs(&line.R0.A0), c.toLimbs(&line.R0.A1)},
-			})
-		}
-	}
-	return lines
-}
-
 // pairerState holds one pairing in each lane. It has no pointers, so the allocator adds no header and
 // aligns it to a cache line.
 type pairerState[E any] struct {
 	value        fp12[E]
 	temporaries  [3]fp12[E]
 	powers       [3]fp12[E]
-	lineFactors  [2]E // 1/y and -x/y
-	line         [2][2]E
+	monomials    [6][maxTermCount]E // by getTermIndexes
+	coefficients [maxTermCount][2]E
 	factor       [2]E
 	denominators [3]E
 	product      E // of the first two denominators
@@ -74,29 +56,23 @@ type pairer[E any] struct {
 // pairerGroup advances several pairers from one inversion to the next, so that they can share it.
 type pairerGroup[E any] []*pairer[E]
 
-// pair is a PairFunc for the G2 point of lines.
-func (g pairerGroup[E]) pair(lines lineLimbs, points []bls12381.G1Affine, results []bls12381.GT) (failedIndexes []int) {
+// pair is a PairFunc for the G2 point of functions.
+func (g pairerGroup[E]) pair(functions *millerFunctions, points []bls12381.G1Affine, results []bls12381.GT) (failedIndexes []int) {
 	laneCount := g[0].laneCount
 	for start := 0; start < len(points); start += GroupSize {
 		chunk := points[start:min(start+GroupSize, len(points))]
-		var yInverses [GroupSize]fp.Element
-		for i := range chunk {
-			yInverses[i] = chunk[i].Y
-		}
-		InvertAll(yInverses[:len(chunk)])
 		active := g[:(len(chunk)+laneCount-1)/laneCount]
 		for index, p := range active {
 			for lane := range laneCount {
-				i := (index*laneCount + lane) % len(chunk)
-				var ratio fp.Element
-				p.setLane(&p.lineFactors[0], lane, &yInverses[i])
-				p.setLane(&p.lineFactors[1], lane, ratio.Mul(&chunk[i].X, &yInverses[i]).Neg(&ratio))
+				point := &chunk[(index*laneCount+lane)%len(chunk)]
+				p.setLane(p.getMonomial(2), lane, &point.X)
+				p.setLane(p.getMonomial(3), lane, &point.Y)
 			}
 		}
 		for _, p := range active {
 			p.failed = [maxLaneCount]bool{}
 			p.broadcast(&p.one, &p.oneLimbs)
-			p.runMillerLoop(lines)
+			p.runMillerLoop(functions)
 		}
 		active.runFinalExponentiation()
 		archsimd.ClearAVXUpperBits()
@@ -110,28 +86,43 @@ func (g pairerGroup[E]) pair(lines lineLimbs, points []bls12381.G1Affine, result
 	return failedIndexes
 }
 
-func (p *pairer[E]) runMillerLoop(lines lineLimbs) {
-	for i := range p.value {
-		p.broadcast(&p.value[i][0], &limbs{})
-		p.broadcast(&p.value[i][1], &limbs{})
+func (p *pairer[E]) getMonomial(order int) *E {
+	power, term := getTermIndexes(order)
+	return &p.monomials[power][term]
+}
+
+// runMillerLoop needs the monomials x and y.
+func (p *pairer[E]) runMillerLoop(functions *millerFunctions) {
+	p.set(p.getMonomial(0), &p.one)
+	for order := 4; order <= maxPoleOrder; order++ {
+		p.multiply(p.getMonomial(order), p.getMonomial(order-2), p.getMonomial(2))
 	}
-	p.set(&p.value[0][0], &p.one)
-	for step := stepCount - 1; step >= 0; step-- {
-		if step < stepCount-1 {
+	p.evaluateFunction(&p.value, &functions[0])
+	for i := 1; i < len(functions); i++ {
+		for range millerDigitBits {
 			p.squareMiller(&p.value)
 		}
-		for range 1 + seedBits[step] {
-			for i := range p.line {
-				for j := range p.line[i] {
-					p.broadcast(&p.line[i][j], &lines[0][i][j])
-					p.multiply(&p.line[i][j], &p.line[i][j], &p.lineFactors[i])
-				}
-			}
-			p.multiplyLine(&p.value, &p.line)
-			lines = lines[1:]
-		}
+		p.evaluateFunction(&p.temporaries[0], &functions[i])
+		p.multiply12(&p.value, &p.value, &p.temporaries[0])
 	}
 	p.conjugate(&p.value)
+}
+
+func (p *pairer[E]) evaluateFunction(z *fp12[E], function *millerFunction) {
+	for power, terms := range function {
+		for i := range terms {
+			p.broadcast(&p.coefficients[i][0], &terms[i][0])
+			p.broadcast(&p.coefficients[i][1], &terms[i][1])
+		}
+		switch len(terms) {
+		case 2:
+			p.sumTerms2(&z[power], &p.coefficients, &p.monomials[power])
+		case 3:
+			p.sumTerms3(&z[power], &p.coefficients, &p.monomials[power])
+		default:
+			p.sumTerms4(&z[power], &p.coefficients, &p.monomials[power])
+		}
+	}
 }
 
 // runFinalExponentiation raises each value to (p⁶-1)(p²+1)·((x-1)²(x+p)(x²+p²-1) + 3), the exponent that

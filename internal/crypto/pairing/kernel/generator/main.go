@@ -33,7 +33,7 @@ var definitions = []definition{
 	}},
 	{"multiply12", "z, x, y *[6][2]element", "sets z to x·y", defineMultiply12},
 	{"squareMiller", "z *[6][2]element", "sets z to 4z²", defineSquareMiller},
-	{"multiplyLine", "z *[6][2]element, line *[2][2]element", "multiplies z by 2·(line[0] + line[1]·w² + w³)", defineMultiplyLine},
+	newSumOfTerms(2), newSumOfTerms(3), newSumOfTerms(4),
 	{"multiplyTorus", "z *[6][2]element, b *[3][2]element", "multiplies z by 4·(b + w³), for b in Fp6", defineMultiplyTorus},
 	{"startTorusValue", "b *[3][2]element, denominator, radix, one *element", "converts b[0] and b[1] from the limbs of splitWords, and sets b[2]/denominator to b2", defineStartTorusValue},
 	{"expandTorusValue", "b, odd *[3][2]element, denominator *element", "takes the inverse of that denominator, and sets b[2], odd to c, 2/m and ξ·d, and denominator to the norm of 2/m", defineExpandTorusValue},

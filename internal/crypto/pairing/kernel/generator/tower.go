@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // The tower is Fp2 = Fp[u]/(u² + 1), Fp6 = Fp2[v]/(v³ - ξ) and Fp12 = Fp6[w]/(w² - v), with ξ = 1 + u.
 // An fp12 holds its six Fp2 coefficients in the order of the powers of w.
@@ -134,19 +137,21 @@ func defineSquareMiller(f *formula) {
 	f.reduceInto(z, join12(subtract(mixed, add(ab, multiplyByV(ab))), scale(2, ab)))
 }
 
-func defineMultiplyLine(f *formula) {
-	z, line := f.getParameter("z", 6, 2), f.getParameter("line", 2, 2)
-	factors := f.normalize(join(line, addAndSubtract(line.get(0), line.get(1))))
-	// multiplySparse returns 2·x·(line[0] + line[1]·v) with four Fp2 products, at 0, ∞, 1 and -1.
-	multiplySparse := func(x vector) vector {
-		p := f.multiply2(join(x.get(0, 2), addAndSubtract(add(x.get(0), x.get(2)), x.get(1))), factors)
-		outer := scale(2, p.get(0, 1))                               // c0, c3
-		inner := subtract(addAndSubtract(p.get(2), p.get(3)), outer) // c2, c1
-		return join(add(outer.get(0), multiplyByXi(outer.get(1))), inner.get(1, 0))
+func newSumOfTerms(termCount int) definition {
+	return definition{
+		fmt.Sprint("sumTerms", termCount), "z *[2]element, coefficients *[4][2]element, monomials *[4]element",
+		fmt.Sprintf("sets z to the sum of the first %d coefficients, each times its monomial", termCount),
+		func(f *formula) {
+			coefficients, monomials := f.getParameter("coefficients", 4, 2), f.getParameter("monomials", 4)
+			for part, output := range f.getParameter("z", 2) {
+				sum := make(vector, 1)
+				for i := range termCount {
+					sum = add(sum, f.multiply(coefficients.get(i)[part:part+1], monomials[i:i+1]))
+				}
+				f.reduceInto(vector{output}, sum)
+			}
+		},
 	}
-	a, b := split12(z)
-	even := f.materialize(add(multiplySparse(a), scale(2, multiplyByV(multiplyByV(b)))))
-	f.reduceInto(z, join12(even, add(multiplySparse(b), scale(2, multiplyByV(a)))))
 }
 
 // (x + y·w)(b + v·w) = (x·b + y·v²) + (y·b + x·v)·w
