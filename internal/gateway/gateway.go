@@ -175,7 +175,7 @@ func (g *gateway) startAdmission() {
 		DefaultBidsPerSecond: cmp.Or(g.runtime.Config.Gateway.TraderBidsPerSecond, admission.DefaultTraderBidsPerSecond),
 		CPU:                  g.runtime.Env.CPU, CoreCount: g.runtime.Env.CPU.ReserveCores(),
 		GetSpace: space.GetSpace, GetLostSets: g.history.GetLostRounds, GetTiming: timing.GetTiming, ReserveRounds: g.witness.ReserveRounds,
-		IsRetiring: func() bool { return retention.IsRetiring(g.follower.GetChain()) },
+		IsRetiring: func() bool { return retention.IsRetiring(g.follower.GetChain()) }, GetInputDelay: g.runtime.GetInputDelay,
 	})
 	g.runtime.Go("admission", g.admitter.Run)
 	intake.StartReporter(g.runtime, timing, g.admitter, g.trees, g.follower.GetChain)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/rawtcp"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -94,6 +95,7 @@ func (c *connection) tryExempt(quota *fairshare.Quota, owner any) bool {
 		}
 		c.releaseQuota = func() { quota.Release(owner, 1) }
 		c.lease.Release()
+		rawtcp.StopPacing(c.socket.Conn)
 	}
 	return true
 }

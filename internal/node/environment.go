@@ -41,14 +41,26 @@ func NewEnvironment() Environment {
 			return tcp.DialContext(ctx, "tcp", address)
 		},
 		Listen:     listenTCP,
-		ListenHTTP: listenTCP,
+		ListenHTTP: listenPaced,
 		CPU:        cpu.System{},
 		LogOutput:  os.Stderr,
 	}
 }
 
+func bindTCP(address string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: congestion.SelectForLatency}).Listen(context.Background(), "tcp", address)
+}
+
+func listenPaced(address string) (net.Listener, error) {
+	listener, err := bindTCP(address)
+	if err != nil {
+		return nil, err
+	}
+	return rawtcp.NewPacedListener(listener)
+}
+
 func listenTCP(address string) (net.Listener, error) {
-	listener, err := (&net.ListenConfig{Control: congestion.SelectForLatency}).Listen(context.Background(), "tcp", address)
+	listener, err := bindTCP(address)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/loglimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/rawtcp"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -94,6 +96,9 @@ func (r *Runtime) addHTTPServer(name, address string, handler http.Handler, tlsC
 	if err != nil {
 		return err
 	}
+	if paced, isPaced := listener.(*rawtcp.PacedListener); isPaced && name == "public_listen" {
+		r.GetInputDelay = paced.GetDelay
+	}
 	newPool := func(resource string, capacity int64) *fairshare.Pool {
 		return newLimit(strings.TrimSuffix(name, "_listen"), resource, capacity, r.Metrics, r.Log)
 	}
@@ -118,6 +123,7 @@ func serveHTTP(
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			growStack(false)
 			requests.RLock()
 			defer requests.RUnlock()
 			if ctx.Err() != nil {
@@ -153,4 +159,15 @@ func serveHTTP(
 		return nil
 	}
 	return err
+}
+
+// growStack gives a new goroutine the 16 KiB that a Connect handler needs. The runtime's cost of growing a stack
+// is per frame, and it would otherwise grow twice, the second time with 35 frames. See journal/single-bid-requests.md.
+//
+//go:noinline
+func growStack(isFrameUsed bool) {
+	if isFrameUsed {
+		var frame [8 << 10]byte
+		runtime.KeepAlive(&frame)
+	}
 }

@@ -51,6 +51,9 @@ type Runtime struct {
 	// GetVolumeUsages returns a recent result of Data.MeasureVolumes without blocking.
 	GetVolumeUsages func() []datadir.Usage
 
+	// GetInputDelay returns how long the public listener's input has last waited for the cores.
+	GetInputDelay func() time.Duration
+
 	starters []func(context.Context)
 	tasks    []task
 	closers  []func() error

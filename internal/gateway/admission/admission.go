@@ -72,6 +72,8 @@ type Config struct {
 	// ReserveRounds returns once a recovery that loses bids for rounds would mark them. It may be nil.
 	ReserveRounds func(ctx context.Context, rounds []network.Round) error
 	GetTiming     func() Timing
+	// GetInputDelay returns how long requests wait for the cores before they are read. It may be nil.
+	GetInputDelay func() time.Duration
 	// DefaultBidsPerSecond limits a trader that was enrolled without a rate.
 	DefaultBidsPerSecond uint32
 	CoreCount            int
@@ -85,10 +87,12 @@ type Admitter struct {
 	limiter   *limiter
 	window    *window
 	sequencer *sequencer
-	catchUps  sharedCatchUps
+	statuses  *statusReader
 	points    pointCache
 	// probeDuration is the time.Duration that the latest successful probe took.
 	probeDuration atomic.Int64
+	// preparationDuration is the time.Duration from the start of the latest batch until it was both checked and probed.
+	preparationDuration atomic.Int64
 	// limitedAt is when a bid was last shed while the window was full.
 	limitedAt atomic.Pointer[time.Time]
 }
@@ -97,7 +101,7 @@ type Admitter struct {
 func New(config Config) *Admitter {
 	return &Admitter{
 		Config: config, queue: newFairQueue(), limiter: newLimiter(), window: newWindow(config.GetTiming), sequencer: newSequencer(),
-		catchUps: sharedCatchUps{requested: make(chan struct{}, 1)},
+		statuses: newStatusReader(config.Log),
 	}
 }
 
@@ -189,7 +193,6 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	for i, position := range positions {
 		outcomes[i].Position = position
 	}
-	groups, enrolments := map[flowKey][]*Outcome{}, enrolmentCache{}
 	arrivedAt := proof.NewReceiptTime(time.Now())
 	for i, data := range bids {
 		outcomes[i].request, outcomes[i].ArrivedAt = call, arrivedAt
@@ -198,6 +201,37 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	if err := a.findAuctions(ctx, outcomes); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNothingStored, err)
 	}
+	a.enqueueBids(call, client, outcomes)
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		call.fail(fmt.Errorf("wait for a registry majority and the bid log's leader: %w", ctx.Err()))
+	}
+	if call.err != nil {
+		return nil, call.err
+	}
+	// After a proposal, giving up on the catch-up would leave every outcome of the request unknown.
+	catchUpTimeout := batchTimeout
+	if call.proposedCount == 0 {
+		catchUpTimeout = maxCatchUpWait
+	}
+	if err := a.reviewShedBids(ctx, outcomes, call.arrivedAt, catchUpTimeout); err != nil {
+		if call.proposedCount == 0 {
+			err = fmt.Errorf("%w: %w", ErrNothingStored, err)
+		}
+		return nil, err
+	}
+	for i := range outcomes {
+		if err := a.checkReadable(&outcomes[i]); err != nil {
+			return nil, err
+		}
+	}
+	return outcomes, nil
+}
+
+// enqueueBids adds the undecided outcomes of call to the queue.
+func (a *Admitter) enqueueBids(call *request, client netip.Prefix, outcomes []Outcome) {
+	groups, enrolments := map[flowKey][]*Outcome{}, enrolmentCache{}
 	for i := range outcomes {
 		if outcome := &outcomes[i]; outcome.Verdict == 0 {
 			key := flowKey{client: client}
@@ -210,32 +244,6 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	}
 	call.arrivedAt = time.Now()
 	a.queue.addGroups(groups, call.arrivedAt)
-	select {
-	case <-call.done:
-	case <-ctx.Done():
-		call.fail(fmt.Errorf("wait for a registry majority and the bid log's leader: %w", ctx.Err()))
-	}
-	if call.err != nil {
-		return nil, call.err
-	}
-	// After a proposal, giving up on the catch-up would leave every outcome of the request unknown.
-	if call.proposedCount == 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, maxCatchUpWait)
-		defer cancel()
-	}
-	if err := a.reviewShedBids(ctx, outcomes, call.arrivedAt); err != nil {
-		if call.proposedCount == 0 {
-			err = fmt.Errorf("%w: %w", ErrNothingStored, err)
-		}
-		return nil, err
-	}
-	for i := range outcomes {
-		if err := a.checkReadable(&outcomes[i]); err != nil {
-			return nil, err
-		}
-	}
-	return outcomes, nil
 }
 
 // enrolmentCache gives one answer for each trader. An enrolment that is applied between

@@ -50,7 +50,8 @@ func failUndecided(outcomes []*Outcome, err error) {
 type batch struct {
 	*Admitter
 	// lifetime is the context of Run.
-	lifetime context.Context
+	lifetime  context.Context
+	startedAt time.Time
 	// endPreparation reports that the batch no longer waits for its probe or for the window. It is idempotent.
 	endPreparation func()
 	// probed is closed once dueRound or probeErr is set.
@@ -62,7 +63,7 @@ type batch struct {
 
 // processBatch decides every one of outcomes or fails its request. It reports the CPU time of the checks to onChecked.
 func (a *Admitter) processBatch(ctx context.Context, outcomes []*Outcome, onChecked func(time.Duration), onPrepared func()) {
-	b := &batch{Admitter: a, lifetime: ctx, endPreparation: sync.OnceFunc(onPrepared), probed: make(chan struct{})}
+	b := &batch{Admitter: a, lifetime: ctx, startedAt: time.Now(), endPreparation: sync.OnceFunc(onPrepared), probed: make(chan struct{})}
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	// The probe's round trip overlaps the checks.
 	go func() {
@@ -333,5 +334,6 @@ func (b *batch) selectTimely(ctx context.Context, outcomes []*Outcome) (timely [
 		failUndecided(outcomes, err)
 		return nil
 	}
+	b.preparationDuration.Store(int64(time.Since(b.startedAt)))
 	return b.refuseLate(ctx, outcomes, max(b.dueRound, b.GetTiming().CutoffRound))
 }

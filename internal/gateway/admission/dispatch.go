@@ -87,7 +87,8 @@ type preparation struct {
 func (a *Admitter) Run(ctx context.Context) error {
 	var batches sync.WaitGroup
 	defer batches.Wait()
-	batches.Go(func() { a.catchUps.serveRequests(ctx, a.Log) })
+	batches.Go(func() { a.statuses.runCatchUps(ctx) })
+	batches.Go(func() { a.statuses.runReads(ctx) })
 	batches.Go(func() { a.releaseHeldBids(ctx) })
 	budget, preparing := newCheckBudget(a.CoreCount, newCPUReader(a.CPU, a.CoreCount)), &preparation{shrunk: make(chan struct{}, 1)}
 	for nextAt := time.Now(); ; {
@@ -103,8 +104,8 @@ func (a *Admitter) Run(ctx context.Context) error {
 		}
 		maxWeight, _ := a.getDispatchLimits()
 		outcomes := a.queue.takeBatch(time.Now(), maxWeight)
-		if len(outcomes) >= fullBatchBids {
-			outcomes = shedLateBids(outcomes, a.GetTiming().CutoffRound, budget.headroom.getDeficit() > 0)
+		if len(outcomes) >= fullBatchBids || countRequests(outcomes) >= minOverloadRequests {
+			outcomes = shedLateBids(outcomes, a.predictCutoffRound(), budget.headroom.getDeficit() > 0 || a.isInputDelayed())
 		}
 		if len(outcomes) == 0 {
 			releaseCore(0)

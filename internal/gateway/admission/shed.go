@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -19,6 +17,12 @@ const (
 	// maxFinalVerdicts bounds the signatures that a shed request costs. Further bids of closed rounds stay overloaded.
 	// It counts every such bid, or the verdict on a forged one would show whether its ID is in use.
 	maxFinalVerdicts = 32
+	// A batch of minOverloadRequests requests can show an overload although it is not full, because a request costs as much as several bids.
+	minOverloadRequests = 16
+	// Input that waits for longer than maxInputDelay shows a lack of idle time a second before the headroom does.
+	maxInputDelay = 20 * time.Millisecond
+	// maxPredictedPreparation bounds what one stall makes the next batch shed.
+	maxPredictedPreparation = 50 * time.Millisecond
 	// limitedDuration is how long Intake.IsLimited outlasts a refusal.
 	limitedDuration = 10 * time.Second
 )
@@ -42,7 +46,30 @@ func (a *Admitter) GetIntake() Intake {
 	return intake
 }
 
-// shedLateBids refuses, unchecked, the bids of a full batch that have missed their cutoff in an overload, and returns the others.
+// countRequests counts a request once for each run of its bids in outcomes.
+func countRequests(outcomes []*Outcome) (requestCount int) {
+	for i, outcome := range outcomes {
+		if i == 0 || outcome.request != outcomes[i-1].request {
+			requestCount++
+		}
+	}
+	return requestCount
+}
+
+func (a *Admitter) isInputDelayed() bool {
+	return a.GetInputDelay != nil && a.GetInputDelay() > maxInputDelay
+}
+
+// predictCutoffRound returns the highest round that will be past its cutoff when a batch that starts now is checked and probed.
+func (a *Admitter) predictCutoffRound() network.Round {
+	timing := a.GetTiming()
+	if timing.NextCutoffIn > 0 && timing.NextCutoffIn < min(time.Duration(a.preparationDuration.Load()), maxPredictedPreparation) {
+		return timing.CutoffRound + 1
+	}
+	return timing.CutoffRound
+}
+
+// shedLateBids refuses, unchecked, the bids of a large batch that miss their cutoff in an overload, and returns the others.
 // Their checks would make the next bids late too, until the gateway admitted none.
 func shedLateBids(outcomes []*Outcome, cutoffRound network.Round, lacksHeadroom bool) []*Outcome {
 	return slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
@@ -56,7 +83,7 @@ func shedLateBids(outcomes []*Outcome, cutoffRound network.Round, lacksHeadroom 
 
 // reviewShedBids changes the verdict of each shed bid that was stored before its request's arrival, or whose round has closed.
 // A bid with the hash of a stored one has passed every check.
-func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arrivedAt time.Time) error {
+func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arrivedAt time.Time, catchUpTimeout time.Duration) error {
 	var shed []*Outcome
 	for i := range outcomes {
 		if outcome := &outcomes[i]; outcome.Verdict == bidlog.VerdictOverloaded {
@@ -72,14 +99,14 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 		a.limitedAt.Store(new(time.Now()))
 	}
 	explanation += "; this request has not stored the bid"
-	if !a.catchUps.waitCurrent(ctx, arrivedAt) {
-		return errLagging // A refusal of a stored bid would make its trader seal the order again.
+	read := &statusRead{submissions: getSubmissions(shed), arrivedAt: arrivedAt}
+	// A refusal of a stored bid would make its trader seal the order again.
+	if err := a.statuses.readCurrent(ctx, read, catchUpTimeout); err != nil {
+		return err
 	}
-	progress := a.Log.GetProgress()
-	statuses, err := a.Log.ReadAdmissionStatuses(getSubmissions(shed))
 	finalVerdictCount := 0
-	for i, status := range statuses {
-		key := shed[i].GetSetKey()
+	for i, status := range read.statuses {
+		key, progress := shed[i].GetSetKey(), read.progress
 		isClosed := progress.ExpiredThrough < key && progress.IsClosed(key) && status.Verdict != bidlog.VerdictExpired
 		switch {
 		case status.Verdict == bidlog.VerdictDuplicate, status.Verdict == bidlog.VerdictUnreadable:
@@ -97,44 +124,5 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 			shed[i].Explanation = explanation
 		}
 	}
-	return err
-}
-
-// sharedCatchUps keeps at most one call to the leader in flight, however many requests are shed.
-type sharedCatchUps struct {
-	requested chan struct{}
-	completed wakeup.Broadcast
-	// currentAt is when the last successful call began.
-	currentAt atomic.Pointer[time.Time]
-}
-
-// serveRequests runs until ctx ends.
-func (c *sharedCatchUps) serveRequests(ctx context.Context, log *bidlog.Log) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.requested:
-		}
-		callContext, cancel := context.WithTimeout(ctx, batchTimeout)
-		if startedAt := time.Now(); log.WaitCurrent(callContext) == nil {
-			c.currentAt.Store(&startedAt)
-			c.completed.Notify()
-		}
-		cancel()
-	}
-}
-
-// waitCurrent reports whether, before ctx ends, the log holds everything that was committed at instant.
-func (c *sharedCatchUps) waitCurrent(ctx context.Context, instant time.Time) bool {
-	for {
-		completed := c.completed.GetChannel()
-		if currentAt := c.currentAt.Load(); currentAt != nil && !currentAt.Before(instant) {
-			return true
-		}
-		wakeup.Signal(c.requested)
-		if !wakeup.Wait(ctx, completed, maxCatchUpWait) {
-			return false
-		}
-	}
+	return nil
 }

@@ -53,6 +53,8 @@ type Timing struct {
 	CutoffRound network.Round
 	// UntilCutoff stays 0 from a cutoff until its close is applied, so that no burst overtakes the close.
 	UntilCutoff, Margin time.Duration
+	// NextCutoffIn is the time until the cutoff of the round after CutoffRound, or less if that is distant. It is 0 if unknown.
+	NextCutoffIn time.Duration
 	// LeaderRoundTrip is 0 at the leader.
 	LeaderRoundTrip, MajorityRoundTrip time.Duration
 	// IsLagging is set while the group commits without this gateway.

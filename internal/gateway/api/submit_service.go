@@ -164,6 +164,15 @@ func (s *submitService) submitBids(
 	if err != nil {
 		return nil, err
 	}
+	response := s.encodeResponse(request, outcomes, rosterVersion, start)
+	response.IsOrdered = len(positions) > 0
+	return response, nil
+}
+
+// encodeResponse signs the receipts. Its large frame is not on the stack while a request waits, which keeps that stack within 8 KiB.
+func (s *submitService) encodeResponse(
+	request *tuvalov1.SubmitBidsRequest, outcomes []admission.Outcome, rosterVersion uint64, start time.Time,
+) *tuvalov1.SubmitBidsResponse {
 	// One signature covers the receipts of the rounds, or those of one auction.
 	receipts := map[network.Hash][]proof.Receipt{}
 	for i := range outcomes {
@@ -193,9 +202,9 @@ func (s *submitService) submitBids(
 		receipts[signingID] = receipts[signingID][1:]
 		s.metrics.acknowledgeSeconds.Observe(elapsed)
 	}
-	response := &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IsOrdered: len(positions) > 0}
+	response := &tuvalov1.SubmitBidsResponse{Verdicts: verdicts}
 	response.IncompleteRounds, response.IncompleteAuctionVerdicts = listIncompleteRounds(outcomes)
-	return response, nil
+	return response
 }
 
 func (s *submitService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refusal {

@@ -35,13 +35,14 @@ type TimingSource struct {
 
 // GetTiming implements admission.Config.GetTiming.
 func (s TimingSource) GetTiming() admission.Timing {
-	cutoffRound, untilCutoff := s.Clock.FindLastRound()
+	cutoffRound, nextCutoffIn := s.Clock.FindLastRound()
+	untilCutoff := nextCutoffIn
 	path, progress := s.Group.GetCommitPath(), s.Log.GetProgress()
 	if progress.ClosedThrough < cutoffRound {
 		untilCutoff = 0
 	}
 	return admission.Timing{
-		CutoffRound: cutoffRound, UntilCutoff: untilCutoff, Margin: progress.Cutoff.Margin,
+		CutoffRound: cutoffRound, UntilCutoff: untilCutoff, NextCutoffIn: nextCutoffIn, Margin: progress.Cutoff.Margin,
 		LeaderRoundTrip: path.LeaderRoundTrip, MajorityRoundTrip: path.MajorityRoundTrip, IsLagging: path.IsLagging,
 	}
 }

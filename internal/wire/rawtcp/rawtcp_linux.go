@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -16,6 +17,16 @@ const maxCallSize = 64 << 10
 type conn struct {
 	*net.TCPConn
 	raw syscall.RawConn
+	// pacer is nil unless reads take turns.
+	pacer atomic.Pointer[PacedListener]
+	// turnBytes may still be read in the current turn, which also ends when the socket is empty.
+	turnBytes atomic.Int64
+}
+
+func setPacer(socket net.Conn, pacer *PacedListener) {
+	if wrapped, isWrapped := socket.(*conn); isWrapped {
+		wrapped.pacer.Store(pacer)
+	}
 }
 
 // Wrap takes the result of dialling or accepting a TCP connection.
@@ -47,8 +58,15 @@ func (c *conn) Read(buffer []byte) (count int, err error) {
 	var errno syscall.Errno
 	err = c.raw.Read(func(socket uintptr) bool {
 		count, errno = transferBytes(syscall.SYS_READ, socket, buffer)
+		if errno == syscall.EAGAIN {
+			c.turnBytes.Store(0)
+		}
 		return errno != syscall.EAGAIN
 	})
+	if pacer := c.pacer.Load(); pacer != nil && count > 0 && c.turnBytes.Add(-int64(count)) < 0 {
+		pacer.waitForTurn()
+		c.turnBytes.Store(bytesPerTurn)
+	}
 	if err == nil && errno == 0 && count == 0 {
 		return 0, io.EOF
 	}
