@@ -191,6 +191,20 @@ func (c *Client) ListAuctionsAfter(ctx context.Context, number uint64, isOnlyPen
 	}
 }
 
+// HasUndecidedAuctions is Auction.IsUndecided for any auction of the market, also for one whose creation is undecided.
+// If it is false, each later list shows the outcome of every command whose last round had passed before the call.
+func (c *Client) HasUndecidedAuctions(ctx context.Context) (bool, error) {
+	request := &tuvalov1.ListAuctionsRequest{AfterNumber: auction.MaxAuctionCount, CheckUndecided: true}
+	isUndecided, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (bool, error) {
+		response, err := gateway.auctions.ListAuctions(ctx, connect.NewRequest(request))
+		return err == nil && response.Msg.GetUndecided(), err
+	})
+	if err != nil {
+		return false, fmt.Errorf("list auctions: %w", explainMissingProcedure(err))
+	}
+	return isUndecided, nil
+}
+
 func (c *Client) fetchAuctionPage(ctx context.Context, request *tuvalov1.ListAuctionsRequest) ([]ListedAuction, error) {
 	page, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) ([]ListedAuction, error) {
 		response, err := gateway.auctions.ListAuctions(ctx, connect.NewRequest(request))

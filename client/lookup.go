@@ -17,6 +17,8 @@ import (
 type Lookup struct {
 	// Receipt is nil if no such bid is stored.
 	Receipt *proof.Receipt `json:"receipt"`
+	// LaterReceipts are those of other bids with the ID, by ascending round. An ID can be used again while no gateway has a copy of its round.
+	LaterReceipts []*proof.Receipt `json:"later_receipts,omitempty"`
 	// A bid without a receipt was never stored, and never will be, if its round
 	// is above ExpiredRound and not above ClosedRound.
 	ClosedRound  network.Round `json:"closed_round"`
@@ -34,7 +36,9 @@ func (c bidScope) lookUpBid(ctx context.Context, trader ed25519.PrivateKey, id b
 	}
 	identity := network.GetIdentity(trader)
 	signature := network.Sign(trader, bid.ComputeLookupDigest(c.getBidChain().MarketID, identity, id))
-	request := &tuvalov1.LookupBidRequest{Auction: c.getAuctionName(), Trader: identity[:], BidId: id[:], Signature: signature[:], IncludeReceivedAt: true}
+	request := &tuvalov1.LookupBidRequest{
+		Auction: c.getAuctionName(), Trader: identity[:], BidId: id[:], Signature: signature[:], IncludeReceivedAt: true, IncludeLaterReceipts: true,
+	}
 	lookup, err := callNodes(ctx, c.Client, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (Lookup, error) {
 		response, err := gateway.bids.LookupBid(ctx, connect.NewRequest(request))
 		if err == nil {
@@ -44,10 +48,23 @@ func (c bidScope) lookUpBid(ctx context.Context, trader ed25519.PrivateKey, id b
 			return Lookup{}, err
 		}
 		lookup := Lookup{ClosedRound: network.Round(response.Msg.GetClosedRound()), ExpiredRound: network.Round(response.Msg.GetExpiredRound())}
-		if message := response.Msg.GetReceipt(); message != nil {
-			lookup.Receipt, err = c.verifyReceipt(ctx, gateway, new(proof.ReceiptVerifier), message, identity, id)
+		if response.Msg.GetReceipt() == nil {
+			return lookup, nil
 		}
-		return lookup, err
+		var receipts []*proof.Receipt
+		for _, message := range append([]*tuvalov1.Receipt{response.Msg.GetReceipt()}, response.Msg.GetLaterReceipts()...) {
+			receipt, err := c.verifyReceipt(ctx, gateway, new(proof.ReceiptVerifier), message, identity, id)
+			if err != nil {
+				return Lookup{}, err
+			} else if len(receipts) > 0 && receipt.Round <= receipts[len(receipts)-1].Round {
+				return Lookup{}, markInvalid(fmt.Errorf("the receipt of round %d follows one of round %d", receipt.Round, receipts[len(receipts)-1].Round))
+			}
+			receipts = append(receipts, receipt)
+		}
+		if lookup.Receipt = receipts[0]; len(receipts) > 1 {
+			lookup.LaterReceipts = receipts[1:]
+		}
+		return lookup, nil
 	})
 	if err != nil {
 		return Lookup{}, fmt.Errorf("look up bid %s: %w", id, err)

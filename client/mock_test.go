@@ -207,6 +207,7 @@ type mockNode struct {
 	tuvalov1connect.UnimplementedExchangeServiceHandler
 	tuvalov1connect.UnimplementedProofServiceHandler
 	tuvalov1connect.UnimplementedOpeningServiceHandler
+	tuvalov1connect.UnimplementedRoundServiceHandler
 	network  *mockNetwork
 	identity network.Identity
 	index    int

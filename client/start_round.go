@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,21 +35,68 @@ func (c *Client) FindRoundOpenedAfter(ctx context.Context, localTime time.Time) 
 	if err != nil {
 		return 0, err
 	}
-	request := &tuvalov1.GetFirstUnopenedRoundRequest{Time: timestamppb.New(networkTime)}
 	plan := callPlan{listNodes: c.nodes.listGateways, refusalCount: math.MaxInt}
 	unopened, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (network.Round, error) {
-		response, err := gateway.bids.GetFirstUnopenedRound(ctx, connect.NewRequest(request))
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return 0, connect.NewWireError(connect.CodeUnimplemented, errors.New("it needs an upgrade for this call; until then, start at a round number"))
-		} else if err != nil {
-			return 0, err
-		}
-		return network.Round(response.Msg.GetRound()), nil
+		return fetchFirstUnopenedRound(ctx, gateway, networkTime)
 	})
 	if err != nil {
 		return 0, fmt.Errorf("get the market's first unopened round: %w", err)
 	}
 	return max(min(unopened, c.genesis.GetDueRound(networkTime)+1), first), nil
+}
+
+func fetchFirstUnopenedRound(ctx context.Context, gateway *endpoint, networkTime time.Time) (network.Round, error) {
+	response, err := gateway.bids.GetFirstUnopenedRound(ctx, connect.NewRequest(&tuvalov1.GetFirstUnopenedRoundRequest{Time: timestamppb.New(networkTime)}))
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return 0, connect.NewWireError(connect.CodeUnimplemented, errors.New("it needs an upgrade for this call; until then, start at a round number"))
+	} else if err != nil {
+		return 0, err
+	}
+	return network.Round(response.Msg.GetRound()), nil
+}
+
+// FindRoundReleasedAfter is FindRoundDueAfter, but starts with the rounds that were overdue at localTime. It needs no gateway.
+// It asks every node, and takes the median of their word, because any may lie or have been down. The result may be a few rounds earlier.
+func (c *Client) FindRoundReleasedAfter(ctx context.Context, localTime time.Time) (network.Round, error) {
+	first, networkTime, err := c.convertLocalTime(ctx, localTime)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	limitWait := sync.OnceFunc(func() { time.AfterFunc(maxHedgeWait, cancel) })
+	nodes := c.listReleaseNodes(c.genesis.GetDueRound(networkTime))
+	rounds, failures := make([]network.Round, len(nodes)), make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for index := range nodes {
+		calls.Go(func() {
+			plan := callPlan{listNodes: func() []*endpoint { return nodes[index : index+1] }}
+			rounds[index], failures[index] = callNodes(ctx, c, plan, func(ctx context.Context, node *endpoint) (network.Round, error) {
+				return fetchFirstUnreleasedRound(ctx, node, networkTime)
+			})
+			if rounds[index] > 0 {
+				limitWait()
+			}
+		})
+	}
+	calls.Wait()
+	if rounds = slices.DeleteFunc(rounds, func(round network.Round) bool { return round == 0 }); len(rounds) == 0 {
+		return 0, fmt.Errorf("get the first unreleased round: %w", cmp.Or(append(failures, ErrInvalidAnswer)...))
+	}
+	slices.Sort(rounds)
+	return max(min(rounds[(len(rounds)-1)/2], c.genesis.GetDueRound(networkTime)+1), first), nil
+}
+
+// fetchFirstUnreleasedRound takes a gateway's first unopened round, which is not later.
+func fetchFirstUnreleasedRound(ctx context.Context, node *endpoint, networkTime time.Time) (network.Round, error) {
+	request := &tuvalov1.GetFirstUnreleasedRoundRequest{TimeMs: uint64(max(networkTime.UnixMilli(), 0))}
+	response, err := node.rounds.GetFirstUnreleasedRound(ctx, connect.NewRequest(request))
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return fetchFirstUnopenedRound(ctx, node, networkTime)
+	} else if err != nil {
+		return 0, err
+	}
+	return network.Round(response.Msg.GetRound()), nil
 }
 
 // convertLocalTime returns the first scheduled round, and a lower bound of the nodes' time at localTime.

@@ -63,6 +63,8 @@ type Archive struct {
 	lastHash network.Hash
 	// isEncrypted is set if the head or the last file is.
 	isEncrypted bool
+	// undecidedRound is that of the last file's manifest.
+	undecidedRound network.Round
 	// irregularEnd is that of the next file's manifest.
 	irregularEnd uint64
 	fileDuration time.Duration
@@ -216,7 +218,7 @@ func (a *Archive) loadLastFile(ctx context.Context, sequence uint64) error {
 
 func (a *Archive) setLastFile(last *manifest, hash network.Hash) {
 	a.origin, a.fileCount, a.last, a.lastHash = last.origin, last.Sequence+1, last.File, hash
-	a.isEncrypted, a.irregularEnd = a.isEncrypted || last.IsEncrypted, last.computeNextIrregularEnd()
+	a.isEncrypted, a.irregularEnd, a.undecidedRound = a.isEncrypted || last.IsEncrypted, last.computeNextIrregularEnd(), last.UndecidedRound
 }
 
 // GetRounds returns the first round of the archive, and the one after its last. They are equal while it has no file.

@@ -25,7 +25,7 @@ import (
 const (
 	// maxListAge is half of the time by which an auction's opening is always ahead of the command that sets it.
 	// So a list that is this recent when a round has opened has every auction that opens at it, unless an outage has delayed the command.
-	// That auction is archived with a later round, in an irregular file.
+	// That auction is archived with a later round, in an irregular file. Until then the manifests have an UndecidedRound.
 	maxListAge = 5 * time.Second
 	// openingConcurrency auctions of one round are opened at once.
 	openingConcurrency = 4
@@ -66,20 +66,29 @@ type trackedAuction struct {
 	isFinal bool
 }
 
+// auctionSource is a *client.Client.
+type auctionSource interface {
+	HasUndecidedAuctions(ctx context.Context) (bool, error)
+	ListAuctionsAfter(ctx context.Context, number uint64, isOnlyPending bool) ([]client.ListedAuction, error)
+	GetAuction(ctx context.Context, name string) (*client.Auction, error)
+}
+
 // auctionTracker follows the market's auctions for a writer.
 type auctionTracker struct {
-	connection *client.Client
+	connection auctionSource
 	startRound network.Round
 	tracked    map[uint64]*trackedAuction
 	lastNumber uint64
 	listedAt   time.Time
+	// undecidedRound is the first round since the last list that was decided, or 0 if that is the current one.
+	undecidedRound network.Round
 	// resumed is the stored cursor. cursor caches the result of getCursor.
 	resumed auctionCursor
 	cursor  *auctionCursor
 }
 
-func newAuctionTracker(ctx context.Context, a *Archive, connection *client.Client) (*auctionTracker, error) {
-	t := &auctionTracker{connection: connection, startRound: a.origin.StartRound, tracked: map[uint64]*trackedAuction{}}
+func newAuctionTracker(ctx context.Context, a *Archive, connection auctionSource) (*auctionTracker, error) {
+	t := &auctionTracker{connection: connection, startRound: a.origin.StartRound, tracked: map[uint64]*trackedAuction{}, undecidedRound: a.undecidedRound}
 	if a.fileCount == 0 {
 		return t, nil
 	}
@@ -95,8 +104,16 @@ func newAuctionTracker(ctx context.Context, a *Archive, connection *client.Clien
 	return t, nil
 }
 
-func (t *auctionTracker) refreshList(ctx context.Context) error {
+// refreshList takes the next round to archive. An undecided command does not stop the rounds, because it may stay so for good.
+func (t *auctionTracker) refreshList(ctx context.Context, round network.Round) error {
 	listedAt := time.Now()
+	if isUndecided, err := t.connection.HasUndecidedAuctions(ctx); err != nil {
+		return err
+	} else if !isUndecided {
+		t.undecidedRound = 0
+	} else if t.undecidedRound == 0 {
+		t.undecidedRound = round
+	}
 	added, err := t.connection.ListAuctionsAfter(ctx, t.lastNumber, false)
 	if err != nil {
 		return err
@@ -114,7 +131,7 @@ func (t *auctionTracker) refreshList(ctx context.Context) error {
 	if t.listedAt = listedAt; len(t.tracked) == 0 {
 		return nil
 	}
-	pending, err := t.connection.ListAuctions(ctx, true)
+	pending, err := t.connection.ListAuctionsAfter(ctx, 0, true)
 	openingRounds := map[uint64]network.Round{}
 	for _, listed := range pending {
 		openingRounds[listed.Number] = listed.OpeningRound
@@ -131,7 +148,7 @@ func (t *auctionTracker) refreshList(ctx context.Context) error {
 // takeEnded returns the auctions to archive with round, which has opened. It waits for a lock that is overdue.
 func (t *auctionTracker) takeEnded(ctx context.Context, round network.Round) (ended []*client.Auction, _ error) {
 	if time.Since(t.listedAt) > maxListAge {
-		if err := t.refreshList(ctx); err != nil {
+		if err := t.refreshList(ctx, round); err != nil {
 			return nil, err
 		}
 	}

@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"context"
 	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	rules "github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
@@ -125,4 +127,37 @@ func TestVerifyOfARangeAcceptsALateAuctionAcrossItsBounds(t *testing.T) {
 	f.requireGaps(t, Range{0, openingRound + 2})
 	f.requireGaps(t, Range{0, openingRound + 1})
 	f.requireGaps(t, Range{openingRound + 1, openingRound + 2})
+}
+
+// fixedAuctions is a market without a decided auction.
+type fixedAuctions struct {
+	auctionSource
+	isUndecided bool
+}
+
+func (a fixedAuctions) HasUndecidedAuctions(context.Context) (bool, error) { return a.isUndecided, nil }
+
+func (fixedAuctions) ListAuctionsAfter(context.Context, uint64, bool) ([]client.ListedAuction, error) {
+	return nil, nil
+}
+
+func TestReadersReportTheRoundsOfAnUndecidedAuctionCommandUntilItIsDecided(t *testing.T) {
+	f := newFixture(t, true)
+	f.writeArchive(f.store, f.exportEntry(startRound))
+	// Each round is archived by a new run.
+	appendRound := func(isUndecided bool) {
+		writer := requireValue(requireValue(f.openArchive(f.store)).NewWriter(t.Context(), f.options))
+		tracker, round := requireValue(newAuctionTracker(t.Context(), &writer.archive, fixedAuctions{isUndecided: isUndecided})), writer.GetNextRound()
+		require.Empty(t, requireValue(tracker.takeEnded(t.Context(), round)))
+		require.NoError(t, writer.addRound(t.Context(), roundEntries{round: f.exportEntry(round), undecidedRound: tracker.undecidedRound}))
+		require.NoError(t, writer.Flush(t.Context()))
+	}
+	for range 3 {
+		appendRound(true)
+	}
+	f.requireGaps(t, Range{}, Gap{Reason: GapUndecidedAuction, FirstRound: startRound + 1, LastRound: startRound + 3})
+	f.requireGaps(t, Range{startRound + 2, startRound + 3}, Gap{Reason: GapUndecidedAuction, FirstRound: startRound + 2, LastRound: startRound + 2})
+	f.requireGaps(t, Range{0, startRound + 1})
+	appendRound(false)
+	f.requireGaps(t, Range{})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // fileBuilder collects the rounds of one file in memory.
@@ -43,15 +44,16 @@ func (b *fileBuilder) getSize() int { return b.blocksSize + b.entries.Len() }
 type roundEntries struct {
 	round    *entry
 	auctions []*entry
-	// cursor holds for the following round.
-	cursor auctionCursor
+	// cursor and undecidedRound hold for the following round.
+	cursor         auctionCursor
+	undecidedRound network.Round
 }
 
 func (b *fileBuilder) addRound(added roundEntries) error {
 	if expected := b.manifest.LastRound + 1; added.round.Round != expected {
 		return fmt.Errorf("got round %d, but the archive continues with round %d", added.round.Round, expected)
 	}
-	b.cursor = added.cursor
+	b.cursor, b.manifest.UndecidedRound = added.cursor, added.undecidedRound
 	err := b.addEntry(added.round)
 	for index := 0; index < len(added.auctions) && err == nil; index++ {
 		err = b.addEntry(added.auctions[index])

@@ -20,6 +20,8 @@ const (
 	GapIncompleteAuction GapReason = "incomplete_auction"
 	// GapLostAuction means that an auction's bids had expired before the archiver reached it.
 	GapLostAuction GapReason = "lost_auction"
+	// GapUndecidedAuction means that an outage had left an auction's command undecided when the last file was written. A later file ends the gap.
+	GapUndecidedAuction GapReason = "undecided_auction"
 	// GapNotArchived means that rounds are before the archive's first or after its last.
 	GapNotArchived GapReason = "not_archived"
 	// GapUnreadableFile means that a file after the range cannot be read, and may have an auction that has opened in the range.
@@ -49,6 +51,8 @@ func (g Gap) String() string {
 		return "the archive lacks " + subject
 	case GapUnreadableFile:
 		return "an auction of " + subject + " may be in a later file, which needs to be restored or its identity: " + g.Cause
+	case GapUndecidedAuction:
+		return "an auction of " + subject + " may be missing until the network has decided its command, and the archiver has stored another file"
 	case GapLostAuction:
 		return "the bids of " + subject + " had expired before they were archived"
 	}
@@ -92,6 +96,9 @@ type selection struct {
 // selectRange needs an identity for the auctions of encrypted files, unless isIdentityOptional.
 func (a *Archive) selectRange(ctx context.Context, rounds Range, isIdentityOptional bool) (*selection, error) {
 	selected := &selection{rounds: rounds, openingRounds: map[string]network.Round{}, gaps: a.listUnarchivedRounds(rounds)}
+	if first := max(rounds.First, a.undecidedRound); a.undecidedRound != 0 && first <= a.last.LastRound && rounds.contains(first) {
+		selected.gaps = append(selected.gaps, Gap{Reason: GapUndecidedAuction, FirstRound: first, LastRound: min(a.last.LastRound, cmp.Or(rounds.End, a.last.LastRound+1)-1)})
+	}
 	var err error
 	if selected.first, selected.end, err = a.findFiles(ctx, rounds); err != nil {
 		return nil, err

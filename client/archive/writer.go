@@ -227,7 +227,7 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 				return err
 			}
 			// The size of an auction is not known before it is opened.
-			pending := pendingRound{roundEntries{cursor: auctions.getCursor()}, int64(min(len(ended), 1)) * maxPendingBytes / 2}
+			pending := pendingRound{roundEntries{cursor: auctions.getCursor(), undecidedRound: auctions.undecidedRound}, int64(min(len(ended), 1)) * maxPendingBytes / 2}
 			for _, next := range opened.Bids {
 				pending.byteCount = min(pending.byteCount+int64(len(next.Payload)+bid.MaxSealedSize-bid.MaxPayloadSize), maxPendingBytes)
 			}

@@ -243,7 +243,12 @@ func newBidLookupCommand() *cobra.Command {
 		case err != nil:
 			return unknownOutcomeError{err}
 		case lookup.Receipt != nil:
-			return printReceipt(s, newReceiptOutput(s.genesis, lookup.Receipt, nil, false))
+			for _, receipt := range append([]*proof.Receipt{lookup.Receipt}, lookup.LaterReceipts...) {
+				if err := printReceipt(s, newReceiptOutput(s.genesis, receipt, nil, false)); err != nil {
+					return err
+				}
+			}
+			return nil
 		case lookup.ExpiredRound > 0 && lookup.ExpiredRound >= lookup.ClosedRound:
 			return fmt.Errorf("%s; rounds up to %d are past their retention or may be incomplete", subject, lookup.ExpiredRound)
 		case lookup.ExpiredRound > 0:

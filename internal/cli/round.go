@@ -188,7 +188,7 @@ func newRoundWatchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		first, err := s.resolveReleaseStart(selector, s.startedAt)
+		first, err := s.resolveWatchStart(selector, s.startedAt)
 		if err != nil {
 			return ignoreInterrupt(command, err)
 		}

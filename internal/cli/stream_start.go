@@ -10,6 +10,9 @@ import (
 // outageNoteInterval is the time between two notes of a command that waits for the network.
 const outageNoteInterval = time.Minute
 
+// maxPromptAnswerDelay is about the time that a program needs to start and connect.
+const maxPromptAnswerDelay = time.Second
+
 // waitForNetwork repeats call for as long as it times out. The timeouts let the user see why no node answers.
 func (s *session) waitForNetwork(call func(context.Context) error) error {
 	for notedAt := (time.Time{}); ; {
@@ -56,10 +59,25 @@ func (s *session) resolveStart(selector roundSelector, startedAt time.Time) (net
 	if err != nil || !selector.latest {
 		return first, err
 	}
-	var unopened network.Round
-	err = s.waitForNetwork(func(ctx context.Context) (err error) {
-		unopened, err = s.client.FindRoundOpenedAfter(ctx, startedAt)
+	return s.includeOverdueRounds(first, startedAt, s.client.FindRoundOpenedAfter)
+}
+
+// resolveWatchStart is resolveReleaseStart, except that "latest" includes the rounds that were overdue at startedAt.
+// A prompt answer names the release before those, and saves a call to every node.
+func (s *session) resolveWatchStart(selector roundSelector, startedAt time.Time) (network.Round, error) {
+	first, err := s.resolveReleaseStart(selector, startedAt)
+	if err != nil || !selector.latest || time.Since(startedAt) < maxPromptAnswerDelay {
+		return first, err
+	}
+	return s.includeOverdueRounds(first, startedAt, s.client.FindRoundReleasedAfter)
+}
+
+func (s *session) includeOverdueRounds(first network.Round, startedAt time.Time, findOverdue func(context.Context, time.Time) (network.Round, error),
+) (network.Round, error) {
+	var overdue network.Round
+	err := s.waitForNetwork(func(ctx context.Context) (err error) {
+		overdue, err = findOverdue(ctx, startedAt)
 		return err
 	})
-	return min(first, unopened), err
+	return min(first, overdue), err
 }

@@ -408,8 +408,13 @@ func TestAuctionIsShownOnlyAsFarAsTheRegistryVouchesForIt(t *testing.T) {
 		return requireValue(callUntilAvailable(n.fixture, reader.GetAuction, request))(t).GetUndecided()
 	}
 	wait.Until(t, wait.NewCheck("a decided auction", func() bool { return !isUndecided() }))
+	isListUndecided := func() bool {
+		return requireValue(callUntilAvailable(n.fixture, reader.ListAuctions, &tuvalov1.ListAuctionsRequest{CheckUndecided: true}))(t).GetUndecided()
+	}
+	wait.Until(t, wait.NewCheck("a decided list", func() bool { return !isListUndecided() }))
 	answerWith(transport.KindAuctionUnfinished, &peerpb.AuctionUnfinished{HeadIndex: 2})
 	require.True(t, isUndecided())
+	require.True(t, isListUndecided())
 }
 
 func TestAuctionWhoseSetIsLostTakesBidsAgainAfterItsRestore(t *testing.T) {

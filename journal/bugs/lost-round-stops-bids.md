@@ -22,7 +22,7 @@ and the trader then has two bids with one ID. Each batch first asks the peers, w
 ## Two bids with one ID
 
 A model that checked this cost found a wrong answer in it. After the restore a search stopped at the first bid with the ID, so sending the other again got the final
-refusal `ID_CONFLICT`, although that bid opens. A submission now finds the bid of its own round. A lookup names no round, so it fails until one of the two expires.
+refusal `ID_CONFLICT`, although that bid opens. A submission now finds the bid of its own round. A lookup names no round, so at first it failed until one of the two expired.
 
 A model that tested the operator's tools found the same refusal before the restore: the search found only the newer bid, and a lost round counted only if it found none.
 A bid of a lost round is now unknown unless its own round has a record. The same mistake was in two more places:
@@ -30,8 +30,8 @@ A bid of a lost round is now unknown unless its own round has a record. The same
 - The live page called the lost bid's receipt missing. It now searches by the receipt's round.
 - A lookup at a peer named no round, so after the restore a gateway with an incomplete index failed the whole batch. At wire level 4 the request carries the rounds, which costs 8 bytes a bid.
 
-The lookup still fails for such an ID. Refusing the reuse would stop all bids again, because nobody knows the lost IDs, and a lookup's response has room for one bid.
-`admission.TestLookupFindsABidWhoseIDWasReusedWhileItsRoundWasLost` is the expected failure.
+A lookup now returns every bid with the ID: the first as before, and the others as `later_receipts`. Both SDKs and `bid lookup` ask for those. A caller that does not still gets the error, because one receipt would deny the other bid.
+A round in the request was rejected, because a trader who has only the ID would still fail. The reuse itself cannot be refused: nobody knows the lost IDs, so that would stop all bids again.
 
 ## Tests
 

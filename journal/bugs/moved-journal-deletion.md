@@ -16,7 +16,13 @@ A bid's position now carries up to two path IDs, for the current path with and w
 
 Cost: command 81 of data format 6 has one more list. A moved, linked or older journal sends up to 10 more bytes with each bid, logs 12, and makes up to two more lookups when it is opened.
 
-Still open: a journal that has only repeated old lines at its new path has told the gateways nothing. A key that the lookup writes would close that, at the price of one more command and a write for each opening.
-I did not build it. `TestSession/NoticesADeletionAfterOnlyRepeatedBids` is its expected failure.
+## A journal that only repeats old lines
 
-Tests: `session.TestSession/NoticesADeletionAtEveryPathOfItsJournal` and `NoticesTheDeletionOfAnEarlierReleasesJournal`, which failed before.
+Such a journal stored no bid at its new path, or since the upgrade, so it had told the gateways nothing, and its deletion still doubled every line.
+
+The lookup now names the highest round of the journal's bids that have not failed. If the gateways lack the key for that round, they write it with the number 1. So it expires when a stored bid's key would, and an ordinary start writes nothing.
+The write is a form of command 81 that has no effect at a gateway without this fix. Only an enrolled trader causes it, at most 20 times a second at each gateway.
+
+No fix exists for a journal that is moved or upgraded and then deleted without having been used. The gateways and the disk are then exactly as if the trader started a second journal at a new path, which is allowed.
+
+Tests: `bidlog.TestRecordedSessionIsWrittenOnceAndLowersNoNumber`; and `session.TestSession/NoticesADeletionAtEveryPathOfItsJournal`, `NoticesADeletionAfterOnlyRepeatedBids` and `NoticesTheDeletionOfAnEarlierReleasesJournal`, which failed before.

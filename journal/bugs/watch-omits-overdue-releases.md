@@ -1,10 +1,20 @@
-# `round watch` omits the releases that were overdue at its first start
+# `round watch` omitted the releases that were overdue at its first start
 
-Open. Found by reading the fix for [first streams](first-start-in-an-outage-of-the-gateways.md). A `round watch` that starts while all nodes are down begins with the first round that is due after its start, and not with the first unreleased one.
+Found by a model that read the fix for [first streams](first-start-in-an-outage-of-the-gateways.md). A `round watch` that started while all nodes were down began with the first round that was due after its start, and not with the first unreleased one.
 
-A release carries no time. The market's log and the proofs know when a round opened, but both need gateways, and `round watch` must work without any.
-A fix needs the keypers to keep when they released each late range, which is a new stored form and a new call. I did not build it.
+**Cause.** A release carries no time. The market's log and the proofs know when a round opened, but both need gateways, and `round watch` must work without any.
 
-No bid is lost: `--from N` prints every release from round N.
+**A wrong guess.** The first analysis said that keypers would need a new stored form. They already store, with each release, the time that they attest.
 
-Expected failure: `markettest.TestWatchThatStartsInAnOutagePrintsTheOverdueReleases`.
+**Fix.** `GetFirstUnreleasedRound` searches those times at a keyper, in at most about 50 reads. If its first answer took a second or more, `round watch --from latest` asks every node, and takes the median.
+A gateway answers with its first unopened round, so a client that reaches only gateways works too.
+
+| Option | Verdict |
+|---|---|
+| One keyper's answer | One that was down for a day would repeat that day, and a liar could hide the rounds |
+| The highest of three | A liar could still hide them |
+| The median of all that answer within 2 s of the first | Chosen |
+
+**Cost.** A new public call, and one request to each node at such a start. While a node is down, that start takes 2 s longer. If no node has either call, it fails and asks for a round number.
+
+**Test.** `markettest.TestWatchThatStartsInAnOutagePrintsTheOverdueReleases`, which failed before.

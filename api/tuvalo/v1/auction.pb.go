@@ -707,9 +707,11 @@ type ListAuctionsRequest struct {
 	// The last number of the preceding page.
 	AfterNumber uint64 `protobuf:"varint,1,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
 	// Omits the locked and the cancelled auctions.
-	OnlyPending   bool `protobuf:"varint,2,opt,name=only_pending,json=onlyPending,proto3" json:"only_pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnlyPending bool `protobuf:"varint,2,opt,name=only_pending,json=onlyPending,proto3" json:"only_pending,omitempty"`
+	// Sets `undecided`. That check can take a second while nodes fail.
+	CheckUndecided bool `protobuf:"varint,3,opt,name=check_undecided,json=checkUndecided,proto3" json:"check_undecided,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListAuctionsRequest) Reset() {
@@ -756,10 +758,19 @@ func (x *ListAuctionsRequest) GetOnlyPending() bool {
 	return false
 }
 
+func (x *ListAuctionsRequest) GetCheckUndecided() bool {
+	if x != nil {
+		return x.CheckUndecided
+	}
+	return false
+}
+
 type ListAuctionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256. Ask again until the list is empty.
-	Auctions      []*AuctionSummary `protobuf:"bytes,1,rep,name=auctions,proto3" json:"auctions,omitempty"`
+	Auctions []*AuctionSummary `protobuf:"bytes,1,rep,name=auctions,proto3" json:"auctions,omitempty"`
+	// As in GetAuctionResponse, for any auction of the market, also one whose creation is undecided.
+	Undecided     bool `protobuf:"varint,2,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +810,13 @@ func (x *ListAuctionsResponse) GetAuctions() []*AuctionSummary {
 		return x.Auctions
 	}
 	return nil
+}
+
+func (x *ListAuctionsResponse) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
+	}
+	return false
 }
 
 type GetAuctionKeyRequest struct {
@@ -928,12 +946,14 @@ const file_tuvalo_v1_auction_proto_rawDesc = "" +
 	"\aauction\x18\x01 \x01(\v2\x19.tuvalo.v1.AuctionSummaryR\aauction\x12\x1a\n" +
 	"\bexcerpts\x18\x02 \x03(\fR\bexcerpts\x12\x1c\n" +
 	"\tundecided\x18\x03 \x01(\bR\tundecided\x12(\n" +
-	"\x10cutoff_margin_ms\x18\x04 \x01(\rR\x0ecutoffMarginMs\"[\n" +
+	"\x10cutoff_margin_ms\x18\x04 \x01(\rR\x0ecutoffMarginMs\"\x84\x01\n" +
 	"\x13ListAuctionsRequest\x12!\n" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\x12!\n" +
-	"\fonly_pending\x18\x02 \x01(\bR\vonlyPending\"M\n" +
+	"\fonly_pending\x18\x02 \x01(\bR\vonlyPending\x12'\n" +
+	"\x0fcheck_undecided\x18\x03 \x01(\bR\x0echeckUndecided\"k\n" +
 	"\x14ListAuctionsResponse\x125\n" +
-	"\bauctions\x18\x01 \x03(\v2\x19.tuvalo.v1.AuctionSummaryR\bauctions\"\x16\n" +
+	"\bauctions\x18\x01 \x03(\v2\x19.tuvalo.v1.AuctionSummaryR\bauctions\x12\x1c\n" +
+	"\tundecided\x18\x02 \x01(\bR\tundecided\"\x16\n" +
 	"\x14GetAuctionKeyRequest\"6\n" +
 	"\x15GetAuctionKeyResponse\x12\x1d\n" +
 	"\n" +

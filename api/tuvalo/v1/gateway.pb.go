@@ -715,6 +715,8 @@ type LookupBidRequest struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// As in SubmitBidsRequest.
 	IncludeReceivedAt bool `protobuf:"varint,150,opt,name=include_received_at,json=includeReceivedAt,proto3" json:"include_received_at,omitempty"`
+	// Without it, the lookup of an ID that has `later_receipts` fails.
+	IncludeLaterReceipts bool `protobuf:"varint,4,opt,name=include_later_receipts,json=includeLaterReceipts,proto3" json:"include_later_receipts,omitempty"`
 	// The name of the auction in which to look. The lookup digest then has its identity in the place of the market ID.
 	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -779,6 +781,13 @@ func (x *LookupBidRequest) GetIncludeReceivedAt() bool {
 	return false
 }
 
+func (x *LookupBidRequest) GetIncludeLaterReceipts() bool {
+	if x != nil {
+		return x.IncludeLaterReceipts
+	}
+	return false
+}
+
 func (x *LookupBidRequest) GetAuction() string {
 	if x != nil {
 		return x.Auction
@@ -794,6 +803,8 @@ type LookupBidResponse struct {
 	ClosedRound uint64 `protobuf:"varint,2,opt,name=closed_round,json=closedRound,proto3" json:"closed_round,omitempty"`
 	// Bids of rounds up to this one are past their retention or may be lost, so a missing receipt says nothing about them.
 	ExpiredRound uint64 `protobuf:"varint,3,opt,name=expired_round,json=expiredRound,proto3" json:"expired_round,omitempty"`
+	// Those of other bids with the ID, by ascending round. An ID can be used again while no gateway has a copy of its round.
+	LaterReceipts []*Receipt `protobuf:"bytes,4,rep,name=later_receipts,json=laterReceipts,proto3" json:"later_receipts,omitempty"`
 	// As in GetBidRootResponse.
 	AuctionIdentity []byte `protobuf:"bytes,200,opt,name=auction_identity,json=auctionIdentity,proto3" json:"auction_identity,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -849,6 +860,13 @@ func (x *LookupBidResponse) GetExpiredRound() uint64 {
 		return x.ExpiredRound
 	}
 	return 0
+}
+
+func (x *LookupBidResponse) GetLaterReceipts() []*Receipt {
+	if x != nil {
+		return x.LaterReceipts
+	}
+	return nil
 }
 
 func (x *LookupBidResponse) GetAuctionIdentity() []byte {
@@ -3268,17 +3286,19 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.tuvalo.v1.RefusalReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
 	"\x14last_scheduled_round\x18\x03 \x01(\x04R\x12lastScheduledRound\x12&\n" +
-	"\x05limit\x18\x04 \x01(\x0e2\x10.tuvalo.v1.LimitR\x05limit\"\xab\x01\n" +
+	"\x05limit\x18\x04 \x01(\x0e2\x10.tuvalo.v1.LimitR\x05limit\"\xe1\x01\n" +
 	"\x10LookupBidRequest\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x15\n" +
 	"\x06bid_id\x18\x02 \x01(\fR\x05bidId\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12/\n" +
-	"\x13include_received_at\x18\x96\x01 \x01(\bR\x11includeReceivedAt\x12\x19\n" +
-	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\xb5\x01\n" +
+	"\x13include_received_at\x18\x96\x01 \x01(\bR\x11includeReceivedAt\x124\n" +
+	"\x16include_later_receipts\x18\x04 \x01(\bR\x14includeLaterReceipts\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\xf0\x01\n" +
 	"\x11LookupBidResponse\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptR\areceipt\x12!\n" +
 	"\fclosed_round\x18\x02 \x01(\x04R\vclosedRound\x12#\n" +
-	"\rexpired_round\x18\x03 \x01(\x04R\fexpiredRound\x12*\n" +
+	"\rexpired_round\x18\x03 \x01(\x04R\fexpiredRound\x129\n" +
+	"\x0elater_receipts\x18\x04 \x03(\v2\x12.tuvalo.v1.ReceiptR\rlaterReceipts\x12*\n" +
 	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\xdb\x01\n" +
 	"\x0fListBidsRequest\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x1f\n" +
@@ -3587,80 +3607,81 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	1,  // 5: tuvalo.v1.Refusal.reason:type_name -> tuvalo.v1.RefusalReason
 	0,  // 6: tuvalo.v1.Refusal.limit:type_name -> tuvalo.v1.Limit
 	6,  // 7: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
-	6,  // 8: tuvalo.v1.ListBidsResponse.receipts:type_name -> tuvalo.v1.Receipt
-	48, // 9: tuvalo.v1.ListBidsResponse.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
-	12, // 10: tuvalo.v1.ListBidsResponse.auction_gaps:type_name -> tuvalo.v1.AuctionGap
-	47, // 11: tuvalo.v1.GetFirstUnopenedRoundRequest.time:type_name -> google.protobuf.Timestamp
-	15, // 12: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
-	15, // 13: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
-	20, // 14: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
-	49, // 15: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
-	50, // 16: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	51, // 17: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
-	49, // 18: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
-	27, // 19: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	52, // 20: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
-	53, // 21: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	54, // 22: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	54, // 23: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	49, // 24: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
-	15, // 25: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
-	49, // 26: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
-	50, // 27: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	51, // 28: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
-	30, // 29: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	31, // 30: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	47, // 31: tuvalo.v1.OpenedBid.received_at:type_name -> google.protobuf.Timestamp
-	53, // 32: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	15, // 33: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	55, // 34: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	49, // 35: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	50, // 36: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
-	51, // 37: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
-	31, // 38: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	36, // 39: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	39, // 40: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	40, // 41: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	39, // 42: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	40, // 43: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	36, // 44: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	2,  // 45: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	8,  // 46: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	10, // 47: tuvalo.v1.BidService.ListBids:input_type -> tuvalo.v1.ListBidsRequest
-	13, // 48: tuvalo.v1.BidService.GetFirstUnopenedRound:input_type -> tuvalo.v1.GetFirstUnopenedRoundRequest
-	21, // 49: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	16, // 50: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	18, // 51: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
-	23, // 52: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	24, // 53: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
-	28, // 54: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	32, // 55: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	34, // 56: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	37, // 57: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	41, // 58: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	43, // 59: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	45, // 60: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	4,  // 61: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	9,  // 62: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	11, // 63: tuvalo.v1.BidService.ListBids:output_type -> tuvalo.v1.ListBidsResponse
-	14, // 64: tuvalo.v1.BidService.GetFirstUnopenedRound:output_type -> tuvalo.v1.GetFirstUnopenedRoundResponse
-	22, // 65: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	17, // 66: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	19, // 67: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
-	26, // 68: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	25, // 69: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
-	29, // 70: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	33, // 71: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	35, // 72: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	38, // 73: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	42, // 74: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	44, // 75: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	46, // 76: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	61, // [61:77] is the sub-list for method output_type
-	45, // [45:61] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	6,  // 8: tuvalo.v1.LookupBidResponse.later_receipts:type_name -> tuvalo.v1.Receipt
+	6,  // 9: tuvalo.v1.ListBidsResponse.receipts:type_name -> tuvalo.v1.Receipt
+	48, // 10: tuvalo.v1.ListBidsResponse.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
+	12, // 11: tuvalo.v1.ListBidsResponse.auction_gaps:type_name -> tuvalo.v1.AuctionGap
+	47, // 12: tuvalo.v1.GetFirstUnopenedRoundRequest.time:type_name -> google.protobuf.Timestamp
+	15, // 13: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
+	15, // 14: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
+	20, // 15: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
+	49, // 16: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
+	50, // 17: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	51, // 18: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
+	49, // 19: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
+	27, // 20: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
+	52, // 21: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
+	53, // 22: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	54, // 23: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	54, // 24: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	49, // 25: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	15, // 26: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
+	49, // 27: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
+	50, // 28: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	51, // 29: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
+	30, // 30: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	31, // 31: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	47, // 32: tuvalo.v1.OpenedBid.received_at:type_name -> google.protobuf.Timestamp
+	53, // 33: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	15, // 34: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	55, // 35: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	49, // 36: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	50, // 37: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	51, // 38: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
+	31, // 39: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	36, // 40: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	39, // 41: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	40, // 42: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	39, // 43: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	40, // 44: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	36, // 45: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	2,  // 46: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	8,  // 47: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	10, // 48: tuvalo.v1.BidService.ListBids:input_type -> tuvalo.v1.ListBidsRequest
+	13, // 49: tuvalo.v1.BidService.GetFirstUnopenedRound:input_type -> tuvalo.v1.GetFirstUnopenedRoundRequest
+	21, // 50: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	16, // 51: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	18, // 52: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
+	23, // 53: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	24, // 54: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
+	28, // 55: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	32, // 56: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	34, // 57: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	37, // 58: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	41, // 59: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	43, // 60: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	45, // 61: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	4,  // 62: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	9,  // 63: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	11, // 64: tuvalo.v1.BidService.ListBids:output_type -> tuvalo.v1.ListBidsResponse
+	14, // 65: tuvalo.v1.BidService.GetFirstUnopenedRound:output_type -> tuvalo.v1.GetFirstUnopenedRoundResponse
+	22, // 66: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	17, // 67: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	19, // 68: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
+	26, // 69: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	25, // 70: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
+	29, // 71: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	33, // 72: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	35, // 73: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	38, // 74: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	42, // 75: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	44, // 76: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	46, // 77: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	62, // [62:78] is the sub-list for method output_type
+	46, // [46:62] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }

@@ -1013,6 +1013,96 @@ func (x *GetRoundResponse) GetSchedule() *ScheduleRecords {
 	return nil
 }
 
+type GetFirstUnreleasedRoundRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A past Unix time, by the registry's clocks.
+	TimeMs        uint64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFirstUnreleasedRoundRequest) Reset() {
+	*x = GetFirstUnreleasedRoundRequest{}
+	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFirstUnreleasedRoundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFirstUnreleasedRoundRequest) ProtoMessage() {}
+
+func (x *GetFirstUnreleasedRoundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFirstUnreleasedRoundRequest.ProtoReflect.Descriptor instead.
+func (*GetFirstUnreleasedRoundRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetFirstUnreleasedRoundRequest) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+type GetFirstUnreleasedRoundResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This keyper served the round before it at that time. It is 1 if the keyper has no such record.
+	Round         uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFirstUnreleasedRoundResponse) Reset() {
+	*x = GetFirstUnreleasedRoundResponse{}
+	mi := &file_tuvalo_v1_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFirstUnreleasedRoundResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFirstUnreleasedRoundResponse) ProtoMessage() {}
+
+func (x *GetFirstUnreleasedRoundResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFirstUnreleasedRoundResponse.ProtoReflect.Descriptor instead.
+func (*GetFirstUnreleasedRoundResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetFirstUnreleasedRoundResponse) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 type WatchRoundsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 starts with the latest release.
@@ -1023,7 +1113,7 @@ type WatchRoundsRequest struct {
 
 func (x *WatchRoundsRequest) Reset() {
 	*x = WatchRoundsRequest{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1125,7 @@ func (x *WatchRoundsRequest) String() string {
 func (*WatchRoundsRequest) ProtoMessage() {}
 
 func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1138,7 @@ func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchRoundsRequest) GetFirstRound() uint64 {
@@ -1067,7 +1157,7 @@ type WatchRoundsResponse struct {
 
 func (x *WatchRoundsResponse) Reset() {
 	*x = WatchRoundsResponse{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1169,7 @@ func (x *WatchRoundsResponse) String() string {
 func (*WatchRoundsResponse) ProtoMessage() {}
 
 func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1182,7 @@ func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchRoundsResponse) GetReleases() []*Release {
@@ -1193,7 +1283,11 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\bselector\"x\n" +
 	"\x10GetRoundResponse\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x126\n" +
-	"\bschedule\x18\x02 \x01(\v2\x1a.tuvalo.v1.ScheduleRecordsR\bschedule\"5\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1a.tuvalo.v1.ScheduleRecordsR\bschedule\"9\n" +
+	"\x1eGetFirstUnreleasedRoundRequest\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\"7\n" +
+	"\x1fGetFirstUnreleasedRoundResponse\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\"5\n" +
 	"\x12WatchRoundsRequest\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\"E\n" +
@@ -1203,10 +1297,11 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\tGetStatus\x12\x1b.tuvalo.v1.GetStatusRequest\x1a\x1c.tuvalo.v1.GetStatusResponse\"\x03\x90\x02\x012\xcc\x01\n" +
 	"\x0fScheduleService\x12`\n" +
 	"\x10GetRosterChanges\x12\".tuvalo.v1.GetRosterChangesRequest\x1a#.tuvalo.v1.GetRosterChangesResponse\"\x03\x90\x02\x01\x12W\n" +
-	"\rGetAssignment\x12\x1f.tuvalo.v1.GetAssignmentRequest\x1a .tuvalo.v1.GetAssignmentResponse\"\x03\x90\x02\x012\xa8\x01\n" +
+	"\rGetAssignment\x12\x1f.tuvalo.v1.GetAssignmentRequest\x1a .tuvalo.v1.GetAssignmentResponse\"\x03\x90\x02\x012\x9a\x02\n" +
 	"\fRoundService\x12H\n" +
 	"\bGetRound\x12\x1a.tuvalo.v1.GetRoundRequest\x1a\x1b.tuvalo.v1.GetRoundResponse\"\x03\x90\x02\x01\x12N\n" +
-	"\vWatchRounds\x12\x1d.tuvalo.v1.WatchRoundsRequest\x1a\x1e.tuvalo.v1.WatchRoundsResponse0\x01B:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
+	"\vWatchRounds\x12\x1d.tuvalo.v1.WatchRoundsRequest\x1a\x1e.tuvalo.v1.WatchRoundsResponse0\x01\x12p\n" +
+	"\x17GetFirstUnreleasedRound\x12).tuvalo.v1.GetFirstUnreleasedRoundRequest\x1a*.tuvalo.v1.GetFirstUnreleasedRoundResponseB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
 
 var (
 	file_tuvalo_v1_node_proto_rawDescOnce sync.Once
@@ -1220,55 +1315,59 @@ func file_tuvalo_v1_node_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_node_proto_rawDescData
 }
 
-var file_tuvalo_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tuvalo_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tuvalo_v1_node_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),         // 0: tuvalo.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 1: tuvalo.v1.GetStatusResponse
-	(*NodeStatus)(nil),               // 2: tuvalo.v1.NodeStatus
-	(*AnchorStatus)(nil),             // 3: tuvalo.v1.AnchorStatus
-	(*DkgStatus)(nil),                // 4: tuvalo.v1.DkgStatus
-	(*GetRosterChangesRequest)(nil),  // 5: tuvalo.v1.GetRosterChangesRequest
-	(*GetRosterChangesResponse)(nil), // 6: tuvalo.v1.GetRosterChangesResponse
-	(*GetAssignmentRequest)(nil),     // 7: tuvalo.v1.GetAssignmentRequest
-	(*GetAssignmentResponse)(nil),    // 8: tuvalo.v1.GetAssignmentResponse
-	(*ScheduleRecords)(nil),          // 9: tuvalo.v1.ScheduleRecords
-	(*GetRoundRequest)(nil),          // 10: tuvalo.v1.GetRoundRequest
-	(*GetRoundResponse)(nil),         // 11: tuvalo.v1.GetRoundResponse
-	(*WatchRoundsRequest)(nil),       // 12: tuvalo.v1.WatchRoundsRequest
-	(*WatchRoundsResponse)(nil),      // 13: tuvalo.v1.WatchRoundsResponse
-	(*IncompleteRounds)(nil),         // 14: tuvalo.v1.IncompleteRounds
-	(*Consumer)(nil),                 // 15: tuvalo.v1.Consumer
-	(*RosterChange)(nil),             // 16: tuvalo.v1.RosterChange
-	(*SignedAssignment)(nil),         // 17: tuvalo.v1.SignedAssignment
-	(*EndorsedEpoch)(nil),            // 18: tuvalo.v1.EndorsedEpoch
-	(*Release)(nil),                  // 19: tuvalo.v1.Release
+	(*GetStatusRequest)(nil),                // 0: tuvalo.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),               // 1: tuvalo.v1.GetStatusResponse
+	(*NodeStatus)(nil),                      // 2: tuvalo.v1.NodeStatus
+	(*AnchorStatus)(nil),                    // 3: tuvalo.v1.AnchorStatus
+	(*DkgStatus)(nil),                       // 4: tuvalo.v1.DkgStatus
+	(*GetRosterChangesRequest)(nil),         // 5: tuvalo.v1.GetRosterChangesRequest
+	(*GetRosterChangesResponse)(nil),        // 6: tuvalo.v1.GetRosterChangesResponse
+	(*GetAssignmentRequest)(nil),            // 7: tuvalo.v1.GetAssignmentRequest
+	(*GetAssignmentResponse)(nil),           // 8: tuvalo.v1.GetAssignmentResponse
+	(*ScheduleRecords)(nil),                 // 9: tuvalo.v1.ScheduleRecords
+	(*GetRoundRequest)(nil),                 // 10: tuvalo.v1.GetRoundRequest
+	(*GetRoundResponse)(nil),                // 11: tuvalo.v1.GetRoundResponse
+	(*GetFirstUnreleasedRoundRequest)(nil),  // 12: tuvalo.v1.GetFirstUnreleasedRoundRequest
+	(*GetFirstUnreleasedRoundResponse)(nil), // 13: tuvalo.v1.GetFirstUnreleasedRoundResponse
+	(*WatchRoundsRequest)(nil),              // 14: tuvalo.v1.WatchRoundsRequest
+	(*WatchRoundsResponse)(nil),             // 15: tuvalo.v1.WatchRoundsResponse
+	(*IncompleteRounds)(nil),                // 16: tuvalo.v1.IncompleteRounds
+	(*Consumer)(nil),                        // 17: tuvalo.v1.Consumer
+	(*RosterChange)(nil),                    // 18: tuvalo.v1.RosterChange
+	(*SignedAssignment)(nil),                // 19: tuvalo.v1.SignedAssignment
+	(*EndorsedEpoch)(nil),                   // 20: tuvalo.v1.EndorsedEpoch
+	(*Release)(nil),                         // 21: tuvalo.v1.Release
 }
 var file_tuvalo_v1_node_proto_depIdxs = []int32{
 	2,  // 0: tuvalo.v1.GetStatusResponse.status:type_name -> tuvalo.v1.NodeStatus
 	4,  // 1: tuvalo.v1.NodeStatus.dkg:type_name -> tuvalo.v1.DkgStatus
-	14, // 2: tuvalo.v1.NodeStatus.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
+	16, // 2: tuvalo.v1.NodeStatus.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
 	3,  // 3: tuvalo.v1.NodeStatus.anchors:type_name -> tuvalo.v1.AnchorStatus
-	15, // 4: tuvalo.v1.NodeStatus.consumers:type_name -> tuvalo.v1.Consumer
-	16, // 5: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
-	17, // 6: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
-	18, // 7: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
-	16, // 8: tuvalo.v1.ScheduleRecords.roster_changes:type_name -> tuvalo.v1.RosterChange
+	17, // 4: tuvalo.v1.NodeStatus.consumers:type_name -> tuvalo.v1.Consumer
+	18, // 5: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
+	19, // 6: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
+	20, // 7: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
+	18, // 8: tuvalo.v1.ScheduleRecords.roster_changes:type_name -> tuvalo.v1.RosterChange
 	8,  // 9: tuvalo.v1.ScheduleRecords.entries:type_name -> tuvalo.v1.GetAssignmentResponse
-	19, // 10: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
+	21, // 10: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
 	9,  // 11: tuvalo.v1.GetRoundResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
-	19, // 12: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
+	21, // 12: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
 	0,  // 13: tuvalo.v1.NodeService.GetStatus:input_type -> tuvalo.v1.GetStatusRequest
 	5,  // 14: tuvalo.v1.ScheduleService.GetRosterChanges:input_type -> tuvalo.v1.GetRosterChangesRequest
 	7,  // 15: tuvalo.v1.ScheduleService.GetAssignment:input_type -> tuvalo.v1.GetAssignmentRequest
 	10, // 16: tuvalo.v1.RoundService.GetRound:input_type -> tuvalo.v1.GetRoundRequest
-	12, // 17: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
-	1,  // 18: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
-	6,  // 19: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
-	8,  // 20: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
-	11, // 21: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
-	13, // 22: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
+	14, // 17: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
+	12, // 18: tuvalo.v1.RoundService.GetFirstUnreleasedRound:input_type -> tuvalo.v1.GetFirstUnreleasedRoundRequest
+	1,  // 19: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
+	6,  // 20: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
+	8,  // 21: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
+	11, // 22: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
+	15, // 23: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
+	13, // 24: tuvalo.v1.RoundService.GetFirstUnreleasedRound:output_type -> tuvalo.v1.GetFirstUnreleasedRoundResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -1293,7 +1392,7 @@ func file_tuvalo_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_node_proto_rawDesc), len(file_tuvalo_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -173,6 +173,8 @@ func TestBothBidsOfAnIDKeepTheirReceiptsAfterALostRoundIsRestored(t *testing.T) 
 	for _, round := range []network.Round{9, 50, 51} {
 		requireVerdicts(t, admitter, getBytes(sealBid(round)), bidlog.VerdictIDConflict)
 	}
-	_, err := replica.LookupBid(t.Context(), lost.Sealed.Trader, id)
-	require.ErrorContains(t, err, "both have a bid")
+	lookup, err := replica.LookupBid(t.Context(), lost.Sealed.Trader, id)
+	require.NoError(t, err)
+	require.Len(t, lookup.LaterRecords, 1)
+	require.Equal(t, []network.Hash{lost.Hash, added.Hash}, []network.Hash{lookup.Record.Hash, lookup.LaterRecords[0].Hash})
 }

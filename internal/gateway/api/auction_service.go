@@ -164,6 +164,7 @@ func (s *auctionService) ListAuctions(ctx context.Context, request *connect.Requ
 	if err := s.rounds.waitForAuctionLog(ctx); err != nil {
 		return nil, err
 	}
+	isUndecided := request.Msg.GetCheckUndecided() && !s.log.WaitMarketDecided(ctx, s.rounds.follower.GetChain().MarketID)
 	page := s.rounds.auctions.ListAuctions(auction.Number(request.Msg.GetAfterNumber()), maxResponseAuctions, func(listed *auction.Auction) bool {
 		return listed.IsPending() || !request.Msg.GetOnlyPending()
 	})
@@ -180,7 +181,7 @@ func (s *auctionService) ListAuctions(ctx context.Context, request *connect.Requ
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&tuvalov1.ListAuctionsResponse{Auctions: convert.Map(page, s.encodeSummary)}), nil
+	return connect.NewResponse(&tuvalov1.ListAuctionsResponse{Auctions: convert.Map(page, s.encodeSummary), Undecided: isUndecided}), nil
 }
 
 func (s *auctionService) GetAuctionKey(ctx context.Context, _ *connect.Request[tuvalov1.GetAuctionKeyRequest],

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -29,6 +30,8 @@ type bidService struct {
 	trees            *bidtree.Cache
 	anchors          *anchoring.Service
 	getReplicaStatus func() replication.Status
+	// sessionWriteLimiters maps the network.Identity of an enrolled trader to its *rate.Limiter.
+	sessionWriteLimiters sync.Map
 }
 
 func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuvalov1.LookupBidRequest]) (*connect.Response[tuvalov1.LookupBidResponse], error) {
@@ -52,14 +55,18 @@ func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuv
 			return nil, err
 		}
 		var lookup bidlog.Lookup
-		err = s.barrier.ConfirmReceipts(ctx, func() (rounds []network.Round, err error) {
+		var records []bidlog.Record
+		err = s.barrier.ConfirmReceipts(ctx, func() (_ []network.Round, err error) {
+			records = nil
 			if lookup, err = scope.lookupBid(ctx, trader, id); lookup.Found {
-				rounds = []network.Round{scope.getSetKey(lookup.Record.Round)}
+				records = append([]bidlog.Record{lookup.Record}, lookup.LaterRecords...)
 			}
-			return rounds, err
+			return convert.Map(records, func(record bidlog.Record) network.Round { return scope.getSetKey(record.Round) }), err
 		})
 		if err != nil {
 			return nil, err
+		} else if len(records) > 1 && !request.Msg.GetIncludeLaterReceipts() {
+			return nil, fmt.Errorf("rounds %d and %d both have a bid with ID %s; set include_later_receipts, or submit a bid again for its receipt", records[0].Round, records[1].Round, id)
 		}
 		// A bid that is absent from an incomplete round may have been stored once, as for an expired round.
 		closedMarks := scope.selectRounds(s.barrier.GetIncompleteRounds()).Intersect(roundset.New(1, lookup.ClosedThrough))
@@ -67,12 +74,16 @@ func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuv
 		response := &tuvalov1.LookupBidResponse{
 			ClosedRound: uint64(lookup.ClosedThrough), ExpiredRound: uint64(forgotten), AuctionIdentity: bidSetName{auction: scope.auction}.getIdentity(),
 		}
-		if record := lookup.Record; lookup.Found {
+		for _, record := range records {
 			receipt := proof.Receipt{Round: record.Round, Epoch: record.Epoch, Trader: trader, BidID: id, BidHash: record.Hash}
 			if request.Msg.GetIncludeReceivedAt() {
 				receipt.ReceivedAt = record.ReceivedAt
 			}
-			response.Receipt = s.signer.signReceipt(receipt, scope.signingID, rosterVersion)
+			if signed := s.signer.signReceipt(receipt, scope.signingID, rosterVersion); response.Receipt == nil {
+				response.Receipt = signed
+			} else {
+				response.LaterReceipts = append(response.LaterReceipts, signed)
+			}
 		}
 		return response, nil
 	})

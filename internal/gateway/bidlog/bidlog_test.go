@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -132,7 +133,7 @@ func testLookupAndListAreLinearizable(t *testing.T, cluster *bidlogtest.Cluster)
 	cluster.Submit(stored)
 	cluster.CloseRounds(4, 0)
 	lookup, err := cluster.AddReplica().LookupBid(t.Context(), stored.Sealed.Trader, bid.ID{1})
-	if expected := (bidlog.Lookup{Record: bidlog.Record{Round: 5, Epoch: 1, Hash: stored.Hash}, Found: true, ClosedThrough: 4}); err != nil || lookup != expected {
+	if expected := (bidlog.Lookup{Record: bidlog.Record{Round: 5, Epoch: 1, Hash: stored.Hash}, Found: true, ClosedThrough: 4}); err != nil || !reflect.DeepEqual(lookup, expected) {
 		t.Fatalf("got %+v, %v, expected %+v", lookup, err, expected)
 	}
 

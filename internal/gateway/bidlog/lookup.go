@@ -100,13 +100,31 @@ func (l *Log) findInSegments(ctx context.Context, store *segment.Store, names []
 type Lookup struct {
 	Record Record
 	Found  bool
+	// LaterRecords are those of other bids with the name, by ascending round. See segment.BidName.
+	LaterRecords []Record
 	// An absent bid is in no round above ExpiredThrough, and can join none up to ClosedThrough.
 	ClosedThrough, ExpiredThrough network.Round
 }
 
 // LookupBid reads the record of a (trader, bid ID). It is linearizable.
 func (l *Log) LookupBid(ctx context.Context, trader network.Identity, id bid.ID) (Lookup, error) {
-	return l.LookupName(ctx, segment.BidName{Trader: trader, ID: id})
+	lookup, err := l.LookupName(ctx, segment.BidName{Trader: trader, ID: id})
+	reused, isReused := errors.AsType[*segment.ReusedIDError](err)
+	if !isReused {
+		return lookup, err
+	}
+	var records []Record
+	for _, round := range reused.Rounds {
+		if lookup, err = l.LookupName(ctx, segment.BidName{Trader: trader, ID: id, PreferredRound: round}); err != nil {
+			return Lookup{}, err
+		} else if lookup.Record.Round == round { // Otherwise that bid has expired meanwhile.
+			records = append(records, lookup.Record)
+		}
+	}
+	if len(records) > 0 {
+		lookup.Record, lookup.Found, lookup.LaterRecords = records[0], true, records[1:]
+	}
+	return lookup, nil
 }
 
 // LookupName is LookupBid for a caller that may know the bid's round.
@@ -122,7 +140,7 @@ func (l *Log) LookupName(ctx context.Context, name segment.BidName) (Lookup, err
 	if lost := findings.LostRounds; (record.Round == 0 && len(lost) > 0) || mayBeLost(findings, name, record) {
 		return Lookup{}, fmt.Errorf("%w: the bid may be in round %d, of which no gateway has a whole copy", segment.ErrIncomplete, lost.GetHighest())
 	}
-	return Lookup{record, record.Round > 0, progress.ClosedThrough, progress.ExpiredThrough}, nil
+	return Lookup{record, record.Round > 0, nil, progress.ClosedThrough, progress.ExpiredThrough}, nil
 }
 
 // mayBeLost reports whether name's PreferredRound may hold a bid that the ID index lacks.

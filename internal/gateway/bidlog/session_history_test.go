@@ -40,3 +40,33 @@ func TestSessionKeepsItsHighestNumberUntilItsRoundsExpire(t *testing.T) {
 	c.expireRounds(nextBucket - 1)
 	requireLookup(sessionID, 2, false)
 }
+
+func TestRecordedSessionIsWrittenOnceAndLowersNoNumber(t *testing.T) {
+	const storedID, recordedID = 1<<63 + 5, 1<<62 + 5
+	c := newAuctionCluster(t)
+	trader, writeCount := network.GetIdentity(c.trader), 0
+	requireNumber := func(session bidlog.SessionKey, expectedNumber uint64, expectedWriteCount int) {
+		t.Helper()
+		require.NoError(t, c.Leader.RecordSession(t.Context(), session, func() error {
+			writeCount++
+			return nil
+		}))
+		number, _, err := c.Leader.LookupSession(t.Context(), session.Trader, session.SessionID)
+		require.NoError(t, err)
+		require.Equal(t, []any{expectedNumber, expectedWriteCount}, []any{number, writeCount})
+	}
+	recorded := bidlog.SessionKey{Round: 3, Trader: trader, SessionID: recordedID}
+	c.ActiveFormat = bidlog.SessionHistoryFormat - 1
+	requireNumber(recorded, 0, 0)
+	c.ActiveFormat++
+	requireNumber(bidlog.SessionKey{Round: 3, Trader: network.Identity{1}, SessionID: recordedID}, 0, 0)
+	requireNumber(recorded, 1, 1)
+	requireNumber(recorded, 1, 1)
+
+	submission := c.sealBid(0, 3, 0)
+	submission.Position = bidlog.Position{SessionID: storedID, Number: 7}
+	require.Equal(t, []bidlog.Verdict{bidlog.VerdictStored}, c.Submit(submission))
+	requireNumber(bidlog.SessionKey{Round: 3, Trader: trader, SessionID: storedID}, 7, 1)
+	c.expireRounds(1<<16 - 1)
+	requireNumber(recorded, 0, 1)
+}

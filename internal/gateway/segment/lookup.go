@@ -100,10 +100,23 @@ func (x *Index) findBids(ctx context.Context, names []BidName, ignoresLostBids b
 	return Findings{records, sequence, x.view.ExpiredThrough, unreadable, lost}, nil
 }
 
-// selectRecord fails with ErrIncomplete if several bids have a name without a PreferredRound, because either record would deny the other bid.
+// ReusedIDError is the ErrIncomplete of a name without a PreferredRound that several bids have, because either record would deny the others.
+type ReusedIDError struct {
+	ID bid.ID
+	// Rounds ascends.
+	Rounds []network.Round
+}
+
+func (e *ReusedIDError) Error() string {
+	return fmt.Sprintf("%v: each of the rounds %d has a bid with ID %s; submit a bid again for its receipt", ErrIncomplete, e.Rounds, e.ID)
+}
+
+func (e *ReusedIDError) Unwrap() error { return ErrIncomplete }
+
 func (x *Index) selectRecord(ctx context.Context, name BidName, locations []idindex.Location) (selected Record, _ error) {
+	var otherRounds []network.Round
 	for _, location := range locations {
-		if location.Round == selected.Round {
+		if location.Round == selected.Round || slices.Contains(otherRounds, location.Round) {
 			continue
 		}
 		switch record, err := x.readRecord(ctx, name, location); {
@@ -113,11 +126,13 @@ func (x *Index) selectRecord(ctx context.Context, name BidName, locations []idin
 		case record.Round == name.PreferredRound:
 			return record, nil
 		case selected.Round > 0 && name.PreferredRound == 0:
-			return Record{}, fmt.Errorf("%w: rounds %d and %d both have a bid with ID %s; submit a bid again for its receipt",
-				ErrIncomplete, selected.Round, record.Round, name.ID)
+			otherRounds = append(otherRounds, record.Round)
 		default:
 			selected = record
 		}
+	}
+	if len(otherRounds) > 0 {
+		return Record{}, &ReusedIDError{name.ID, slices.Sorted(slices.Values(append(otherRounds, selected.Round)))}
 	}
 	return selected, nil
 }

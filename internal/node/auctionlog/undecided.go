@@ -27,12 +27,22 @@ func EncodeAuctionName(marketID network.Hash, name string) []byte {
 // WaitDecided reports whether View shows the outcome of every command about the auction that was probed before the call.
 // A command needs a probe by its last round. If that has passed, a result of true and a View without it mean that it never takes effect.
 func (l *Log) WaitDecided(ctx context.Context, marketID network.Hash, name string) bool {
+	encodedName := EncodeAuctionName(marketID, name)
+	return l.waitSelectedDecided(ctx, func(other []byte) bool { return bytes.Equal(other, encodedName) })
+}
+
+// WaitMarketDecided is WaitDecided for all auctions of the market. It must follow WaitCurrent, because an empty log has no key for a command.
+func (l *Log) WaitMarketDecided(ctx context.Context, marketID network.Hash) bool {
+	return l.GetIndex() == 0 || l.waitSelectedDecided(ctx, func(other []byte) bool { return bytes.HasPrefix(other, marketID[:]) })
+}
+
+// waitSelectedDecided passes results of EncodeAuctionName to isSelected.
+func (l *Log) waitSelectedDecided(ctx context.Context, isSelected func([]byte) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, decisionTimeout)
 	defer cancel()
-	encodedName := EncodeAuctionName(marketID, name)
 	for decidingIndex := uint64(math.MaxUint64); l.GetIndex() < decidingIndex; {
 		if answer, err := l.unfinishedReads.fetch(ctx, l.fetchUnfinished); err == nil {
-			if !slices.ContainsFunc(answer.GetAuctions(), func(other []byte) bool { return bytes.Equal(other, encodedName) }) {
+			if !slices.ContainsFunc(answer.GetAuctions(), isSelected) {
 				return l.WaitIndex(ctx, answer.GetHeadIndex()) == nil
 			}
 			decidingIndex = min(decidingIndex, answer.GetHeadIndex()+1)

@@ -17,7 +17,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -236,6 +235,8 @@ func TestWatchThatStartsInAnOutagePrintsTheOverdueReleases(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startTwoMarkets(t)
 	requireSuccess(t, cluster, "round get +1")
+	released := cluster.Genesis.GetDueRound(time.Now())
+	requireSuccess(t, cluster, "round get +3")
 	for _, node := range cluster.GetNodes(network.Roles...) {
 		node.Kill()
 	}
@@ -251,7 +252,6 @@ func TestWatchThatStartsInAnOutagePrintsTheOverdueReleases(t *testing.T) {
 	requireSuccess(t, cluster, "round open +1 --key exchange.key --timeout 1m")
 	require.NoError(t, watch.command.Process.Signal(syscall.SIGCONT))
 	first := watch.readRound()
-	knownbug.ExpectFailure(t, "a first round watch omits the releases that were overdue at its start", func(t require.TestingT) {
-		require.LessOrEqual(t, first, overdue)
-	})
+	require.LessOrEqual(t, first, overdue)
+	require.GreaterOrEqual(t, first, released, "that round was released before the outage")
 }

@@ -90,6 +90,8 @@ export interface ClientOptions {
 /** What the gateways know about one bid ID. A bid without a receipt is never stored if `expiredRound < round <= closedRound`. */
 export interface Lookup {
   receipt: Receipt | undefined;
+  /** Those of any other bids with the ID, by ascending round. An ID can be used again while no gateway has a copy of its round. */
+  laterReceipts?: Receipt[];
   closedRound: number;
   expiredRound: number;
 }
@@ -334,14 +336,16 @@ export class Client {
       // The digest needs the market's ID, which #run has resolved.
       const signature = await trader.sign(chain.startMarketDigest("tuvalo/bid-lookup/v1").addFixed(identity).addFixed(bidId, BID_ID_SIZE).sum());
       return this.#nodes.call(scope, { roles: ["gateways"] }, async (gateway, signal) => {
-        const answer = await gateway.bids.lookupBid({ trader: identity, bidId, signature, includeReceivedAt: true, auction: options?.auction }, { signal });
-        const receipt = answer.receipt && decodeReceipt(answer.receipt, chain.auction);
-        if (receipt) {
+        const request = { trader: identity, bidId, signature, includeReceivedAt: true, includeLaterReceipts: true, auction: options?.auction };
+        const answer = await gateway.bids.lookupBid(request, { signal });
+        const receipts = (answer.receipt ? [answer.receipt, ...answer.laterReceipts] : []).map((message) => decodeReceipt(message, chain.auction));
+        for (const receipt of receipts) {
           if (receipt.trader !== trader.identity || receipt.bidId !== encodeHex(bidId)) throw new VerificationError("receipt is for another trader or bid ID");
           await this.#nodes.verifyAnswer(gateway, signal, () => verifyReceipt(chain, receipt));
           await this.#nodes.requireCurrentGateway(gateway, signal, receipt.gateway);
         }
-        return { receipt, closedRound: Number(answer.closedRound), expiredRound: Number(answer.expiredRound) };
+        const lookup: Lookup = { receipt: receipts[0], closedRound: Number(answer.closedRound), expiredRound: Number(answer.expiredRound) };
+        return receipts.length > 1 ? { ...lookup, laterReceipts: receipts.slice(1) } : lookup;
       });
     });
   }

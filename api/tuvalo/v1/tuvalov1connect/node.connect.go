@@ -52,6 +52,9 @@ const (
 	// RoundServiceWatchRoundsProcedure is the fully-qualified name of the RoundService's WatchRounds
 	// RPC.
 	RoundServiceWatchRoundsProcedure = "/tuvalo.v1.RoundService/WatchRounds"
+	// RoundServiceGetFirstUnreleasedRoundProcedure is the fully-qualified name of the RoundService's
+	// GetFirstUnreleasedRound RPC.
+	RoundServiceGetFirstUnreleasedRoundProcedure = "/tuvalo.v1.RoundService/GetFirstUnreleasedRound"
 )
 
 // NodeServiceClient is a client for the tuvalo.v1.NodeService service.
@@ -236,6 +239,8 @@ type RoundServiceClient interface {
 	GetRound(context.Context, *connect.Request[v1.GetRoundRequest]) (*connect.Response[v1.GetRoundResponse], error)
 	// Streams releases in order, without holes.
 	WatchRounds(context.Context, *connect.Request[v1.WatchRoundsRequest]) (*connect.ServerStreamForClient[v1.WatchRoundsResponse], error)
+	// Returns where a stream of releases starts that skips none which was overdue at a past time. Only keypers serve it.
+	GetFirstUnreleasedRound(context.Context, *connect.Request[v1.GetFirstUnreleasedRoundRequest]) (*connect.Response[v1.GetFirstUnreleasedRoundResponse], error)
 }
 
 // NewRoundServiceClient constructs a client for the tuvalo.v1.RoundService service. By default, it
@@ -262,13 +267,20 @@ func NewRoundServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(roundServiceMethods.ByName("WatchRounds")),
 			connect.WithClientOptions(opts...),
 		),
+		getFirstUnreleasedRound: connect.NewClient[v1.GetFirstUnreleasedRoundRequest, v1.GetFirstUnreleasedRoundResponse](
+			httpClient,
+			baseURL+RoundServiceGetFirstUnreleasedRoundProcedure,
+			connect.WithSchema(roundServiceMethods.ByName("GetFirstUnreleasedRound")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // roundServiceClient implements RoundServiceClient.
 type roundServiceClient struct {
-	getRound    *connect.Client[v1.GetRoundRequest, v1.GetRoundResponse]
-	watchRounds *connect.Client[v1.WatchRoundsRequest, v1.WatchRoundsResponse]
+	getRound                *connect.Client[v1.GetRoundRequest, v1.GetRoundResponse]
+	watchRounds             *connect.Client[v1.WatchRoundsRequest, v1.WatchRoundsResponse]
+	getFirstUnreleasedRound *connect.Client[v1.GetFirstUnreleasedRoundRequest, v1.GetFirstUnreleasedRoundResponse]
 }
 
 // GetRound calls tuvalo.v1.RoundService.GetRound.
@@ -281,12 +293,19 @@ func (c *roundServiceClient) WatchRounds(ctx context.Context, req *connect.Reque
 	return c.watchRounds.CallServerStream(ctx, req)
 }
 
+// GetFirstUnreleasedRound calls tuvalo.v1.RoundService.GetFirstUnreleasedRound.
+func (c *roundServiceClient) GetFirstUnreleasedRound(ctx context.Context, req *connect.Request[v1.GetFirstUnreleasedRoundRequest]) (*connect.Response[v1.GetFirstUnreleasedRoundResponse], error) {
+	return c.getFirstUnreleasedRound.CallUnary(ctx, req)
+}
+
 // RoundServiceHandler is an implementation of the tuvalo.v1.RoundService service.
 type RoundServiceHandler interface {
 	// Waits for the release until the request's deadline, then fails with a retryable error.
 	GetRound(context.Context, *connect.Request[v1.GetRoundRequest]) (*connect.Response[v1.GetRoundResponse], error)
 	// Streams releases in order, without holes.
 	WatchRounds(context.Context, *connect.Request[v1.WatchRoundsRequest], *connect.ServerStream[v1.WatchRoundsResponse]) error
+	// Returns where a stream of releases starts that skips none which was overdue at a past time. Only keypers serve it.
+	GetFirstUnreleasedRound(context.Context, *connect.Request[v1.GetFirstUnreleasedRoundRequest]) (*connect.Response[v1.GetFirstUnreleasedRoundResponse], error)
 }
 
 // NewRoundServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -309,12 +328,20 @@ func NewRoundServiceHandler(svc RoundServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(roundServiceMethods.ByName("WatchRounds")),
 		connect.WithHandlerOptions(opts...),
 	)
+	roundServiceGetFirstUnreleasedRoundHandler := connect.NewUnaryHandler(
+		RoundServiceGetFirstUnreleasedRoundProcedure,
+		svc.GetFirstUnreleasedRound,
+		connect.WithSchema(roundServiceMethods.ByName("GetFirstUnreleasedRound")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tuvalo.v1.RoundService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RoundServiceGetRoundProcedure:
 			roundServiceGetRoundHandler.ServeHTTP(w, r)
 		case RoundServiceWatchRoundsProcedure:
 			roundServiceWatchRoundsHandler.ServeHTTP(w, r)
+		case RoundServiceGetFirstUnreleasedRoundProcedure:
+			roundServiceGetFirstUnreleasedRoundHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -330,4 +357,8 @@ func (UnimplementedRoundServiceHandler) GetRound(context.Context, *connect.Reque
 
 func (UnimplementedRoundServiceHandler) WatchRounds(context.Context, *connect.Request[v1.WatchRoundsRequest], *connect.ServerStream[v1.WatchRoundsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.RoundService.WatchRounds is not implemented"))
+}
+
+func (UnimplementedRoundServiceHandler) GetFirstUnreleasedRound(context.Context, *connect.Request[v1.GetFirstUnreleasedRoundRequest]) (*connect.Response[v1.GetFirstUnreleasedRoundResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.RoundService.GetFirstUnreleasedRound is not implemented"))
 }
