@@ -164,7 +164,7 @@ func (m *marketStatusOutput) addAnchors(voters []*tuvalov1.NodeStatus) {
 	}
 }
 
-// limitSpareSigners counts only the ready registry nodes of roster, unless none is ready. A gateway counts all that are connected.
+// limitSpareSigners counts only the ready registry nodes of roster, unless none is ready. A gateway does not see their other problems.
 // A node that latest has removed has left its replication group and is never ready, so it counts if it answers.
 func limitSpareSigners(markets []marketStatusOutput, roster, latest *network.Roster, reports []client.NodeReport) {
 	readyCount := 0

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"sync"
 	"testing"
@@ -11,7 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // The metrics include the status. A call that touched the disk would never return.
@@ -47,4 +52,39 @@ func TestMetricsAndStatusDoNotWaitForAHungDisk(t *testing.T) {
 			cancel()
 		}
 	}
+}
+
+func TestGaugesShowAHungDiskOfARegistryNode(t *testing.T) {
+	t.Parallel()
+	n := devnettest.OpenInProcess(t.Context(), t, devnet.Options{KeyperCount: 1, RegistryCount: 3, GatewayCount: 1, Period: 200 * time.Millisecond})
+	hung, gateway := n.GetNodes(network.RoleRegistry)[0], n.GetNodes(network.RoleGateway)[0]
+	var disk sync.RWMutex
+	hung.Environment.FS = errorfs.Wrap(hung.Environment.FS, errorfs.InjectorFunc(func(errorfs.Op) error {
+		disk.RLock()
+		defer disk.RUnlock()
+		return nil
+	}))
+	n.StartNodes()
+	roster := n.Genesis.Roster
+	waitForGauges := func(t *testing.T, failedCount int) {
+		t.Run("spare signers", func(t *testing.T) {
+			wait.Until(t, wait.NewCheck("the number of signers", func() bool {
+				spareCount := devnettest.RequireRuntimeMetric(t, gateway.Server.Runtime, "tuvalo_gateway_spare_anchor_signers")
+				return spareCount == float64(len(roster.Registries)-failedCount-proof.GetAnchorThreshold(&roster))
+			}))
+		})
+		t.Run("free bytes", func(t *testing.T) {
+			wait.Until(t, wait.NewCheck("a value only from a working disk", func() bool {
+				return math.IsNaN(devnettest.RequireRuntimeMetric(t, hung.Server.Runtime, "tuvalo_disk_available_bytes")) == (failedCount > 0)
+			}))
+		})
+	}
+	wait.Until(t, wait.NewCheck("an anchor", func() bool {
+		return devnettest.RequireRuntimeMetric(t, gateway.Server.Runtime, "tuvalo_gateway_anchors_total") > 0
+	}))
+	waitForGauges(t, 0)
+	disk.Lock()
+	waitForGauges(t, 1)
+	disk.Unlock()
+	waitForGauges(t, 0)
 }

@@ -11,6 +11,9 @@ import (
 // sampleInterval is well below any scrape interval.
 const sampleInterval = 500 * time.Millisecond
 
+// maxSampleAge is the age from which a gauge no longer presents a sample as current.
+const maxSampleAge = 10 * sampleInterval
+
 // StartSampler calls measure periodically, and returns a function that gives the last result without blocking.
 // Metrics and the status read disks only this way, because they are needed most while a disk hangs or a repair runs.
 // It may be called only during setup.

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -105,7 +106,13 @@ func (r *Runtime) registerOperations() {
 }
 
 func (r *Runtime) registerDiskMetrics() {
-	r.GetVolumeUsages = StartSampler(r, "volume usage", r.Data.MeasureVolumes(), r.Data.MeasureVolumes)
+	type volumeSample struct {
+		usages     []datadir.Usage
+		measuredAt time.Time
+	}
+	measureVolumes := func() volumeSample { return volumeSample{r.Data.MeasureVolumes(), time.Now()} }
+	getSample := StartSampler(r, "volume usage", measureVolumes(), measureVolumes)
+	r.GetVolumeUsages = func() []datadir.Usage { return getSample().usages }
 	factory := promauto.With(r.Metrics)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "tuvalo_fsyncs_total", Help: "Fsyncs in the data directory."},
 		func() float64 { return float64(r.Data.GetSyncCount()) })
@@ -113,14 +120,18 @@ func (r *Runtime) registerDiskMetrics() {
 	addGauges := func(availableName, totalName, unit string, read func(datadir.Usage) (available, total uint64)) {
 		measure := func() (available, total float64) {
 			available, total = math.NaN(), math.NaN()
-			for _, usage := range r.GetVolumeUsages() {
+			sample := getSample()
+			if time.Since(sample.measuredAt) > maxSampleAge {
+				return available, total
+			}
+			for _, usage := range sample.usages {
 				if free, all := read(usage); all > 0 && (math.IsNaN(total) || float64(free)/float64(all) < available/total) {
 					available, total = float64(free), float64(all)
 				}
 			}
 			return available, total
 		}
-		const subject = " of the fullest file system under the data directory."
+		const subject = " of the fullest file system under the data directory, or NaN while that hangs."
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: availableName, Help: "Free " + unit + subject},
 			func() float64 { available, _ := measure(); return available })
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: totalName, Help: "All " + unit + subject},

@@ -3,6 +3,7 @@ package quorum
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -26,7 +26,11 @@ type testReplica struct {
 
 // openTestReplica merges two values into the longer or higher one.
 func openTestReplica(t *testing.T, fileSystem vfs.FS) *testReplica {
-	directory, err := datadir.Open(fileSystem, "/data", network.Hash{1}, network.RoleRegistry, network.Identity{2})
+	return openTestReplicaAt(t, fileSystem, "/data")
+}
+
+func openTestReplicaAt(t *testing.T, fileSystem vfs.FS, path string) *testReplica {
+	directory, err := datadir.Open(fileSystem, path, network.Hash{1}, network.RoleRegistry, network.Identity{2})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = directory.Close() })
 	r := &testReplica{directory: directory}
@@ -126,16 +130,18 @@ func TestVerifyFilesReportsEachDamagedSlot(t *testing.T) {
 	}
 }
 
-func TestVerifyFilesReportsADeletedSlot(t *testing.T) {
+func TestSyncRecordsShowADeletedSlotAfterACrash(t *testing.T) {
 	t.Parallel()
-	r := openTestReplica(t, vfs.NewMem())
-	for number := range byte(3) {
+	r := openTestReplicaAt(t, vfs.Default, t.TempDir())
+	r.directory.StartSyncRecords()
+	for number := range byte(5) {
 		r.syncValue(t, 1+number, 100)
 	}
-	require.NoError(t, r.directory.FS.Remove(r.directory.Join(r.files.getSlotName(0))))
-	damage, err := datadir.VerifyFiles(r.directory, "values")
+	require.NoError(t, r.directory.WriteSyncRecords())
+	require.NoError(t, os.Remove(r.directory.Join(r.files.getSlotName(0))))
+	damage, err := datadir.VerifyStopRecord(r.directory)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "store verify does not notice a deleted slot", func(t require.TestingT) { require.NotEmpty(t, damage) })
+	require.Equal(t, []datadir.Damage{datadir.NewDamage(r.files.getSlotName(0), datadir.ErrNotFound)}, damage)
 }
 
 func TestCompactedReplicaIsOneFileOfTheFormatWithoutSlots(t *testing.T) {

@@ -10,7 +10,7 @@
 `status` counts a gateway or registry node that is not ready as failed unless none is ready, as it does a keyper.
 
 **Cost.** A market whose gateways all lack a registry majority drops out of a load balancer, also for the reads that still work. The `SPARE` columns can be too low, such as for a voter that is only nearly out of space.
-The metric `tuvalo_gateway_spare_anchor_signers` and the live page still count connections.
+The metric `tuvalo_gateway_spare_anchor_signers` and the live page counted connections [until later](gauges-and-store-verify-said-too-much.md).
 
 **Tests.** `gateway.TestReturningGatewayIsNotReadyWhileFarBehind`, `TestGatewayWithoutARegistryMajorityIsNotReady` and `cli.TestSpareGatewaysAndSignersAreThoseThatAreReady` failed before the fix.
 On separate processes under load, with pauses, a partition and slow links, 48 answers were ready while more than 2.5 s behind before the fix, and none after it.

@@ -9,6 +9,6 @@ called `statfs`, which hangs on a network file system. The same gauge also read 
 
 **Fix.** `node.StartSampler` measures twice a second in the background, and a scrape gets the last result.
 
-**Cost.** Those values are up to 0.5 s old, and stay as they were while the disk hangs.
+**Cost.** Those values are up to 0.5 s old, and stay as they were while the disk hangs. The disk gauges [now turn to NaN](gauges-and-store-verify-said-too-much.md) then.
 
 **Test.** `gateway.TestMetricsAndStatusDoNotWaitForAHungDisk`. It failed in `statfs` and, with only that fixed, in the gauge.

@@ -6,7 +6,7 @@ The nodes themselves noticed the damage and caught up, and a simultaneous restor
 **Cause.** The check skips foreign files by their names, and knew no name of [the slots](../leader-confirms.md#the-registrys-file).
 The test that damages every file of a node stops it cleanly, which leaves no slot.
 
-**Fix.** The pattern includes the slots. A deleted slot is still not reported: the sync record describes files that only grow, and a start treats such a directory like any old copy.
-`quorum.TestVerifyFilesReportsADeletedSlot` is an expected failure.
+**Fix.** The pattern includes the slots. The sync record shows a deleted slot.
+For a while an expected failure said otherwise, but it called only the check of the existing files. `quorum.TestSyncRecordsShowADeletedSlotAfterACrash` replaces it, and needed no fix.
 
 **Test.** `quorum.TestVerifyFilesReportsEachDamagedSlot` failed before.

@@ -63,6 +63,8 @@ type collectorTable struct {
 	replica
 	decisions   *decisionCache
 	anchorCount prometheus.Counter
+	// A node sends a countersignature even while its disk hangs, but reports an anchor or a denial only after a sync.
+	signers, holders nodeActivity
 
 	mutex      sync.Mutex
 	collectors map[network.Round]*liveCollector
@@ -70,22 +72,30 @@ type collectorTable struct {
 
 func registerCollectors(gateway replica, decisions *decisionCache) *collectorTable {
 	t := &collectorTable{replica: gateway, decisions: decisions, collectors: map[network.Round]*liveCollector{}}
+	t.signers.lastCounts, t.holders.lastCounts = map[network.Identity]int{}, map[network.Identity]int{}
 	t.anchorCount = promauto.With(t.runtime.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tuvalo_gateway_anchors_total", Help: "Anchors that this gateway has assembled.",
 	})
 	handleMessages(t, transport.KindCountersignature, func(from network.Identity, signed anchor.Countersignature) error {
+		t.recordActivity(&t.signers, from, signed.Offer.Round)
 		return t.updateCollector(signed.Offer.Round, func(collector *roundCollector) error { return collector.AddCountersignature(from, signed) })
 	})
 	handleMessages(t, transport.KindAnchorSynced, func(from network.Identity, set proof.BidSet) error {
+		t.recordActivity(&t.holders, from, set.Round)
 		return t.updateCollector(set.Round, func(collector *roundCollector) error {
 			collector.addHolder(from, set)
 			return nil
 		})
 	})
 	handleMessages(t, transport.KindDenial, func(from network.Identity, denial anchor.Denial) error {
+		t.recordActivity(&t.holders, from, denial.Round)
 		return t.updateCollector(denial.Round, func(collector *roundCollector) error { return collector.AddDenial(from, denial) })
 	})
 	return t
+}
+
+func (t *collectorTable) recordActivity(activity *nodeActivity, sender network.Identity, key network.Round) {
+	activity.recordMessage(sender, min(setkey.GetRound(key), t.getTriggeredRound()+1))
 }
 
 func handleMessages[T anchor.Message](t *collectorTable, kind transport.Kind, handle func(from network.Identity, message T) error) {

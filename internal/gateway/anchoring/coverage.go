@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,35 @@ const (
 	failureCount      = 3
 	failureRoundCount = 10
 )
+
+// nodeActivity finds the registry nodes that are connected but omit one kind of message. It compares them with each other,
+// because none sends it while no bid set is offered. It is safe for concurrent use.
+type nodeActivity struct {
+	mutex sync.Mutex
+	// roundCount counts the rises of highestRound, and lastCounts has its value at each node's last message.
+	highestRound network.Round
+	roundCount   int
+	lastCounts   map[network.Identity]int
+}
+
+func (a *nodeActivity) recordMessage(sender network.Identity, round network.Round) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if round > a.highestRound {
+		a.highestRound, a.roundCount = round, a.roundCount+1
+	}
+	a.lastCounts[sender] = a.roundCount
+}
+
+// countMissedRounds returns how many rounds other nodes have reported since the last message of sender.
+func (a *nodeActivity) countMissedRounds(sender network.Identity) int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if _, isKnown := a.lastCounts[sender]; !isKnown {
+		a.lastCounts[sender] = a.roundCount // A new member has missed none of the earlier rounds.
+	}
+	return a.roundCount - a.lastCounts[sender]
+}
 
 // coverageMonitor reports how many recent rounds were anchored.
 type coverageMonitor struct {
@@ -52,7 +82,7 @@ func registerCoverageMonitor(service *Service) {
 		}
 	})
 	promauto.With(service.runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tuvalo_gateway_spare_anchor_signers", Help: "Reachable registry nodes minus the number that an anchor needs.",
+		Name: "tuvalo_gateway_spare_anchor_signers", Help: "Reachable registry nodes that countersign and sync, minus the number that an anchor needs.",
 	}, func() float64 {
 		signerCount, threshold := monitor.countSigners()
 		if threshold == 0 {
@@ -69,8 +99,10 @@ func (m *coverageMonitor) countSigners() (signerCount, threshold int) {
 	if err != nil {
 		return 0, 0
 	}
+	maxMissedCount := roundlimit.Scale(failureCount, m.service.runtime.Chain.Genesis.GetPeriod())
 	for _, member := range entry.Epoch.Roster.Registries {
-		if m.service.runtime.Mesh.IsConnected(member.Identity) {
+		missedCount := max(m.service.collectors.signers.countMissedRounds(member.Identity), m.service.collectors.holders.countMissedRounds(member.Identity))
+		if m.service.runtime.Mesh.IsConnected(member.Identity) && missedCount <= maxMissedCount {
 			signerCount++
 		}
 	}
@@ -122,7 +154,7 @@ func summarizeCoverage(isAnchored []bool, period time.Duration, signerCount, thr
 		}
 	}
 	if signerCount < threshold {
-		status.FailureCause = fmt.Sprintf("an anchor needs %d registry nodes, and %d are reachable", threshold, signerCount)
+		status.FailureCause = fmt.Sprintf("an anchor needs %d registry nodes, and %d are reachable, sign and sync", threshold, signerCount)
 	} else if missingCount >= roundlimit.Scale(failureCount, period) {
 		status.FailureCause = fmt.Sprintf("%d of the last %d rounds have no anchor", missingCount, recentCount)
 	}

@@ -17,7 +17,7 @@ func TestOnlyRecentRepeatedFailuresAreReported(t *testing.T) {
 
 	isAnchored[55] = false
 	require.Equal(t, "3 of the last 10 rounds have no anchor", summarizeCoverage(isAnchored, time.Second, 4, 4).GetFailureCause())
-	require.Equal(t, "an anchor needs 4 registry nodes, and 3 are reachable", summarizeCoverage(nil, time.Second, 3, 4).GetFailureCause())
+	require.Equal(t, "an anchor needs 4 registry nodes, and 3 are reachable, sign and sync", summarizeCoverage(nil, time.Second, 3, 4).GetFailureCause())
 }
 
 func TestOneElectionIsNoFailureAtAShortPeriod(t *testing.T) {

@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// The scrub reads 3 TB in four days, for under 1% of a core.
-	scrubBytesPerSecond = 8 << 20
+	// The scrub reads 8 MiB/s, for under 1% of a core. It is faster if a pass would otherwise take longer than
+	// minScrubPassDuration and a seventh of the retained time, so every round is read several times before it expires.
+	scrubBytesPerSecond     = 8 << 20
+	minScrubPassDuration    = time.Hour
+	scrubPassesPerRetention = 7
 	// A small file counts as this many bytes, which bounds the seeks.
 	minScrubCharge = 128 << 10
 	// A pack has up to a few thousand headers, each of which costs a seek.
@@ -83,14 +86,23 @@ func (s *Store) ScrubHistory(ctx context.Context) error {
 // runScrub finds latent damage while the other gateways still have a good copy.
 func (s *Store) runScrub(ctx context.Context) error {
 	for pause := firstScrubDelay; wakeup.Sleep(ctx, pause); pause = scrubPause {
+		maxPause := s.computeMaxScrubPause()
 		err := s.scrubSegments(true, func(size uint64) bool {
-			return wakeup.Sleep(ctx, time.Duration(max(size, minScrubCharge))*(time.Second/scrubBytesPerSecond))
+			return wakeup.Sleep(ctx, min(time.Duration(max(size, minScrubCharge))*(time.Second/scrubBytesPerSecond), maxPause))
 		})
 		if err := errors.Join(err, s.files.scrubPacks(ctx)); err != nil {
 			s.log.Warn("segment not scrubbed", "error", err)
 		}
 	}
 	return nil
+}
+
+// computeMaxScrubPause returns the pause after each segment with which a pass ends in time, however large they are.
+func (s *Store) computeMaxScrubPause() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	segmentCount := time.Duration(s.view.SettledThrough-min(s.view.SettledThrough, s.view.ExpiredThrough)) + time.Duration(len(s.view.Extents))
+	return max(s.period/scrubPassesPerRetention, minScrubPassDuration/max(segmentCount, 1))
 }
 
 func (f *fileSet) scrubPacks(ctx context.Context) error {

@@ -78,6 +78,7 @@ type Config struct {
 type Store struct {
 	directory  *datadir.Directory
 	log        *slog.Logger
+	period     time.Duration
 	files      *fileSet
 	buffers    *appendBuffers
 	index      *Index
@@ -113,7 +114,7 @@ type Store struct {
 func newStore(config Config) *Store {
 	files := newFileSet(config)
 	s := &Store{
-		directory: config.Directory, log: config.Log, files: files, view: View{Extents: map[ID]Extent{}},
+		directory: config.Directory, log: config.Log, period: config.Period, files: files, view: View{Extents: map[ID]Extent{}},
 		divergence: divergenceFile{files: files}, quarantine: quarantine{files, config.Log},
 	}
 	s.buffers = &appendBuffers{directory: s.directory, writeRange: s.writeRange, writeDue: make(chan struct{}, 1), tails: map[ID]*tail{}}

@@ -21,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -272,4 +273,12 @@ func FuzzPeerData(f *testing.F) {
 		err := s.Repair(t.Context(), testID, func(context.Context, uint64, int) ([]byte, error) { return data, nil })
 		require.Equal(t, slices.Equal(data, chunk), err == nil)
 	})
+}
+
+func TestScrubPausesOfAPassFitIntoAFractionOfTheRetention(t *testing.T) {
+	const period, retention = time.Second, 7 * 24 * time.Hour
+	s := &Store{period: period, view: View{ExpiredThrough: 1000, SettledThrough: 1000 + network.Round(retention/period)}}
+	require.LessOrEqual(t, s.computeMaxScrubPause()*(retention/period), 24*time.Hour)
+	s.view.SettledThrough = 1060
+	require.Equal(t, time.Minute, s.computeMaxScrubPause(), "a short history keeps the slow rate")
 }

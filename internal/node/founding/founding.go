@@ -61,6 +61,10 @@ type recordStore struct {
 // and the group counts as founded: a wrong refusal costs an explicit recovery, but a wrong consent hides a loss.
 // A named market can be created at any time, so it counts as founded only if its record is there or is damaged.
 func ServeRecords(directory *datadir.Directory, mesh *transport.Mesh, hasSchedule bool) error {
+	// A clean stop records only the subdirectories of this call, and most runs write no record.
+	if err := directory.MakeDirectory(Subdirectory); err != nil {
+		return err
+	}
 	store := &recordStore{directory: directory}
 	for role, kind := range claimKinds {
 		fileName := Subdirectory + "/" + string(role)

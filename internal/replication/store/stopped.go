@@ -66,6 +66,14 @@ func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
 	if _, err = s.openStopped(directory, 0, &pebble.Options{ReadOnly: true}, slog.New(slog.DiscardHandler)); err == nil {
 		_, _, err = ComputeStateHash(s.state.db)
 	}
+	if err == nil {
+		damagedNames, err := s.state.parity.ListDamagedFiles()
+		for _, name := range damagedNames {
+			findings = append(findings, datadir.Damage{File: RootName + "/" + currentName + "/" + GetStateName(s.state.number) + "/" + name,
+				Detail: "it does not match its parity file, or that is damaged"})
+		}
+		return findings, err
+	}
 	if err = markDamage(err); !IsDamage(err) {
 		return findings, err
 	}

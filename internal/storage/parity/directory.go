@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -114,7 +116,7 @@ func (d *Directory) ProtectFile(name string) error {
 		return err
 	}
 	// New parity would preserve any damage that the old parity can still undo, and hide the rest.
-	if _, _, err := d.restoreFile(name, coveredSize); errors.Is(err, datadir.ErrCorrupt) {
+	if _, _, err := d.restoreFile(name, coveredSize, d.writePages); errors.Is(err, datadir.ErrCorrupt) {
 		return nil
 	} else if err != nil {
 		return err
@@ -171,7 +173,7 @@ func (d *Directory) RepairFile(name string) (pageCount int, err error) {
 	if err != nil {
 		return 0, fmt.Errorf("repair %s: %w", name, err)
 	}
-	pageCount, isParityIntact, err := d.restoreFile(name, coveredSize)
+	pageCount, isParityIntact, err := d.restoreFile(name, coveredSize, d.writePages)
 	if err == nil && (pageCount > 0 || !isParityIntact) {
 		// A page also counts as damaged if its stored checksum is.
 		err = d.writeParity(name, coveredSize)
@@ -186,7 +188,29 @@ func (d *Directory) RepairFile(name string) (pageCount int, err error) {
 	return pageCount, nil
 }
 
-func (d *Directory) restoreFile(name string, coveredSize int64) (pageCount int, isParityIntact bool, err error) {
+// ListDamagedFiles returns the existing files whose parity is damaged or does not match them. It writes nothing.
+func (d *Directory) ListDamagedFiles() (names []string, _ error) {
+	coveredSizes, err := d.ListProtected()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(coveredSizes)) {
+		if size, err := d.getSize(name); err != nil {
+			return nil, err
+		} else if size == 0 {
+			continue // A power loss can keep the parity of a removed file.
+		}
+		pageCount, isParityIntact, err := d.restoreFile(name, coveredSizes[name], func(string, *stripe, []int) error { return nil })
+		if err != nil && !errors.Is(err, datadir.ErrCorrupt) {
+			return nil, err
+		} else if coveredSizes[name] == 0 || pageCount > 0 || !isParityIntact {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+func (d *Directory) restoreFile(name string, coveredSize int64, writePages func(string, *stripe, []int) error) (pageCount int, isParityIntact bool, err error) {
 	if coveredSize == 0 {
 		return 0, true, nil
 	}
@@ -215,7 +239,7 @@ func (d *Directory) restoreFile(name string, coveredSize int64) (pageCount int, 
 		}
 		restored, isRecordIntact, err := s.restorePages(parityFile, size)
 		if err == nil && len(restored) > 0 {
-			err = d.writePages(name, s, restored)
+			err = writePages(name, s, restored)
 		}
 		if err != nil {
 			return pageCount, false, err

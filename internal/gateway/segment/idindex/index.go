@@ -176,6 +176,12 @@ func (x *Index) Freeze() (lost roundset.Set) {
 
 // Flush atomically stores the frozen entries and checkpoint, in which the owner says what they cover.
 func (x *Index) Flush(checkpoint []byte) error {
+	if len(x.frozen.entries) > 0 && len(x.listRuns()) == 0 {
+		// A manifest precedes the first run, so that Verify can tell its deletion from a crash.
+		if err := x.replaceRuns(nil, func(*run) bool { return false }, nil); err != nil {
+			return err
+		}
+	}
 	entries := slices.Clone(x.frozen.entries)
 	slices.SortFunc(entries, compareEntries)
 	writer, err := createRun(x.directory)
@@ -243,7 +249,13 @@ func Verify(directory Directory) (findings []datadir.Damage, err error) {
 	if errors.Is(err, datadir.ErrCorrupt) {
 		return []datadir.Damage{datadir.NewDamage(directory.getManifestName(), err)}, nil
 	}
-	if err != nil && !errors.Is(err, datadir.ErrNotFound) {
+	if errors.Is(err, datadir.ErrNotFound) {
+		var names []string
+		if names, err = directory.ListFiles(directory.Subdirectory); slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, runSuffix) }) {
+			findings = append(findings, datadir.NewDamage(directory.getManifestName(), datadir.ErrNotFound))
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	for _, summary := range summaries {
