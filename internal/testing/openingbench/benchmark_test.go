@@ -36,11 +36,18 @@ import (
 const (
 	gatewayCount = 5
 	// maxSealingTime is for one bid on one core.
-	maxSealingTime    = 80 * time.Microsecond
-	maxRoundSetupTime = 20 * time.Millisecond
+	maxSealingTime    = 40 * time.Microsecond
+	maxRoundSetupTime = 10 * time.Millisecond
 )
 
-func TestMain(m *testing.M) { devnettest.Main(m) }
+func TestMain(m *testing.M) {
+	if os.Getenv(clientVariable) == "" {
+		devnettest.Main(m)
+	} else if err := openBacklog(os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
 
 type workload struct {
 	bidCount, roundCount, openerCount int

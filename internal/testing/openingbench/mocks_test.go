@@ -23,6 +23,8 @@ import (
 
 const (
 	cutoffMargin = 200 * time.Millisecond
+	// backlogKeyInterval releases 6,000 rounds in 3 s.
+	backlogKeyInterval = 500 * time.Microsecond
 	// defaultKeyDuration is that of 8 cores which take 140 µs per pairing.
 	defaultKeyDuration = 140 * time.Microsecond / 8
 	// A later round interrupts a request after maxTaskValues, as it does 8 threads.
@@ -43,7 +45,6 @@ type mockNetwork struct {
 // getTriggerTime returns the time from which the key and the release of round are delayed.
 func (m *mockNetwork) getTriggerTime(round uint64) time.Time {
 	if m.isBacklog {
-		const backlogKeyInterval = 2 * time.Millisecond
 		return m.Genesis.GetTriggerTime(network.Round(m.roundCount)).Add(time.Duration(round) * backlogKeyInterval)
 	}
 	return m.Genesis.GetTriggerTime(network.Round(round))
@@ -128,8 +129,10 @@ func (w *mockWorker) WatchOpening(ctx context.Context, request *connect.Request[
 	root.Sign(w.node.Key, m.Chain.ID, 0)
 	set, encodedRoot := proof.SignBidSet(round.set, w.node.Key, m.Chain.ID, 0), convert.EncodeBidRoot(root)
 	sendAt(closedAt, set.BidCount, &tuvalov1.WatchOpeningResponse{BidSet: convert.EncodeSignedBidSet(set)})
-	sendAt(triggerTime.Add(m.keyDelay), set.BidCount,
-		&tuvalov1.WatchOpeningResponse{RoundKey: round.release.Key[:], Root: encodedRoot, Anchor: round.anchor})
+	if !m.isBacklog || time.Now().Before(triggerTime.Add(m.releaseDelay)) {
+		sendAt(triggerTime.Add(m.keyDelay), set.BidCount,
+			&tuvalov1.WatchOpeningResponse{RoundKey: round.release.Key[:], Root: encodedRoot, Anchor: round.anchor})
+	}
 	summary := &tuvalov1.RoundSummary{Release: convert.EncodeRelease(round.release), Root: encodedRoot, Anchor: round.anchor}
 	sendAt(triggerTime.Add(m.releaseDelay), set.BidCount, &tuvalov1.WatchOpeningResponse{Summary: summary})
 	return nil
