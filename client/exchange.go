@@ -34,6 +34,7 @@ type Exchange struct {
 	keyPool  *keypool.Pool
 	workers  workerRecords
 	releases releaseBatcher
+	checks   keypool.CheckGroups
 	// replayGateway was the first to complete the watch of the latest round that has asked all gateways.
 	replayGateway atomic.Pointer[endpoint]
 	// authorizations maps a gateway's identity to its latest authorization.

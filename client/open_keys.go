@@ -33,6 +33,9 @@ const (
 	localKeysPerThread = 2 * bid.BatchSize
 	// maxLocalKeys bounds the loss if the client's threads are busy with other rounds.
 	maxLocalKeys = 16 * bid.BatchSize
+	// The rounds of a backlog share checks, up to maxSharingKeys each. A request to a worker then pays from maxBacklogLocalKeys on.
+	maxSharingKeys      = 4 * maxPartKeys
+	maxBacklogLocalKeys = bid.BatchSize
 )
 
 // deriver decrypts the key sources of an opening's table. A position is an index into their list.
@@ -114,6 +117,9 @@ func (o *opening) getPriority() keypool.Priority {
 // getLocalLimit returns the number of key sources up to which the client works alone.
 // A replayed round shares the threads with others, so only its CPU time counts.
 func (o *opening) getLocalLimit() int {
+	if o.isBacklog {
+		return maxBacklogLocalKeys
+	}
 	if !o.isLive {
 		return minLocalKeys + localKeysPerThread
 	}
@@ -150,15 +156,25 @@ func (d *deriver) addFetchedBids(ctx context.Context, hasAllBids bool) {
 	d.updateLocalWorker()
 	d.addParts(ctx, isDue, hasAllBids)
 	if roundKey := o.roundKey.Get(); roundKey != nil && hasAllBids && !d.hasStartedPairings {
-		d.hasStartedPairings = true
-		d.verifier.StartPairings(ctx, o.getPriority(), roundKey.Opener)
+		if d.hasStartedPairings = true; !d.sharesCheck() {
+			d.verifier.StartPairings(ctx, o.getPriority(), roundKey.Opener)
+		}
 	}
+}
+
+// sharesCheck requires all bids.
+func (d *deriver) sharesCheck() bool {
+	return d.opening.isBacklog && len(d.opening.table.keySources) <= maxSharingKeys
 }
 
 // addParts requests the values of the added positions. In a round that closes ahead of its trigger, a part's size
 // depends on no timing, so that all its clients cut the same parts and the gateways can share their values.
 func (d *deriver) addParts(ctx context.Context, isDue, hasAllBids bool) {
 	o := d.opening
+	// Only with its key does a round of a backlog see the workers' queues.
+	if o.isBacklog && o.roundKey.Get() == nil {
+		return
+	}
 	// Once the key is out, a partial part waits only for bids that are on their way.
 	mayBePartial := hasAllBids || (o.roundKey.Get() != nil && o.fetcher.job.scheduler.HasAllAnswers())
 	unfetchedCount := int(o.fetcher.bidCount) - len(o.table.bids)
@@ -167,7 +183,10 @@ func (d *deriver) addParts(ctx context.Context, isDue, hasAllBids bool) {
 		remainingCount := d.addedCount - d.requestedCount
 		share := (remainingCount + unfetchedCount) / (partsPerWorker * len(d.workers))
 		size := min(max(share/minPartKeys, 1)*minPartKeys, maxPartKeys)
-		if size < maxPartKeys && hasDistantGateway {
+		if o.isBacklog {
+			// The other workers have other rounds, and each would spend a millisecond on this one's key.
+			size = maxPartKeys
+		} else if size < maxPartKeys && hasDistantGateway {
 			size = min(size, maxDistantPartKeys)
 		}
 		if (size < maxPartKeys && !isDue) || (remainingCount < size && !mayBePartial) {
@@ -216,6 +235,12 @@ func (d *deriver) handleError(worker int, err error) error {
 // each, they would keep the next answers from being read, and their workers would look slow.
 func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
 	o := d.opening
+	if len(d.answers) > 0 && d.sharesCheck() {
+		if !o.isChecked || !d.hasAllAnswers() {
+			return
+		}
+		d.verifier.JoinGroup(ctx, &o.exchange.checks, o.roundKey.Get().Opener)
+	}
 	for _, answer := range d.answers {
 		batches := slices.Collect(slices.Chunk(answer.values, keypool.VerifyBatchSize*keypool.ValueSize))
 		d.workers[answer.worker].record.valueCount.Add(uint64(len(answer.values) / keypool.ValueSize))
@@ -257,7 +282,7 @@ func (d *deriver) finishKeySources(ctx context.Context, bids *decryptedBids) err
 		}
 	}
 	for worker, count := range wrongCounts {
-		if record := d.workers[worker].record; count > 0 && d.hasSamePoints(worker) {
+		if record := d.workers[worker].record; count > 0 && d.hasSamePoints(ctx, worker) {
 			o.exchange.handleWrongValues(record, o.target.Round, count)
 		} else if count > 0 {
 			o.exchange.handleValuesOfUnknownBids(record, o.target.Round)
@@ -268,10 +293,6 @@ func (d *deriver) finishKeySources(ctx context.Context, bids *decryptedBids) err
 
 // hasSamePoints reports whether a wrong value is the fault of worker. A gateway is asked by index,
 // so an honest one pairs other points if another gateway has given the client a false bid set.
-func (d *deriver) hasSamePoints(worker int) bool {
-	if worker >= len(d.opening.gateways) {
-		return true
-	}
-	_, hasSigned := d.opening.signers.Load(d.opening.gateways[worker])
-	return hasSigned
+func (d *deriver) hasSamePoints(ctx context.Context, worker int) bool {
+	return worker >= len(d.opening.gateways) || d.opening.hasSignedBidSet(ctx, d.opening.gateways[worker])
 }

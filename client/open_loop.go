@@ -58,7 +58,9 @@ type opening struct {
 	throttle *throttle
 	// isLive is set if the round was asked for before its trigger time, or just after. Like
 	// every use of the local clock here, it affects only the scheduling and never the result.
-	isLive      bool
+	isLive bool
+	// isBacklog is set for one of many rounds that are late already, so that its CPU time counts and its latency does not.
+	isBacklog   bool
 	triggerTime time.Time
 	// keyRound has that trigger. It is the round itself, or an auction's opening round.
 	keyRound network.Round
@@ -105,6 +107,7 @@ func newOpening(e *Exchange, scope bidScope, entry *network.ScheduleEntry, round
 	}
 	o.triggerTime, o.verifier.keyCheck = e.client.genesis.GetTriggerTime(o.keyRound), newLazyVerifier(o.target.PublicKey, keyPreimage)
 	o.isLive = time.Since(o.triggerTime) < time.Second
+	o.isBacklog = !o.isLive && throttle.isPipelined && !e.client.triggers.isOverdueOnlyLocally(e.client.genesis, o.keyRound)
 	throttle.isLive.Store(o.isLive)
 	o.prepared, throttle.prepared = throttle.prepared, nil
 	if o.isLive {

@@ -46,6 +46,8 @@ type throttle struct {
 	// turnIsNear is closed by the first allowance that has mayDeriveKeys.
 	turnIsNear chan struct{}
 	closing    sync.Once
+	// isPipelined is set for a round of OpenRounds.
+	isPipelined bool
 	// The opening reports these.
 	byteCount        atomic.Uint64
 	isLive, isKeySet atomic.Bool

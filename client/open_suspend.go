@@ -10,9 +10,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// maxPreparedLocalKeys is the limit of getLocalLimit for a round that is not live.
-const maxPreparedLocalKeys = minLocalKeys + localKeysPerThread
-
 // errSuspended ends an opening that has left a preparedRound in its throttle.
 var errSuspended = errors.New("the opening is suspended until its turn")
 
@@ -40,7 +37,7 @@ func (o *opening) suspend(ctx context.Context) error {
 		return err
 	}
 	prepare := o.exchange.keyPool.PrepareVerifier
-	if len(o.table.keySources) <= maxPreparedLocalKeys {
+	if len(o.table.keySources) <= maxBacklogLocalKeys {
 		prepare = o.exchange.keyPool.PrepareLocalRound
 	}
 	// The present time puts this work behind that of every round which has a key.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -109,7 +110,11 @@ func (o *opening) verifyRelease(release network.Release) error {
 
 // passesInBatch reports whether release is that of the round, and has been verified together with those of other rounds.
 func (o *opening) passesInBatch(release network.Release) bool {
-	return release.Round == o.target.Round && o.exchange.releases.tryVerify(o.exchange.client.GetChain(), o.entry, release)
+	var delay time.Duration
+	if o.isBacklog && !o.throttle.isOldest() {
+		delay = releaseBatchDelay
+	}
+	return release.Round == o.target.Round && o.exchange.releases.tryVerify(o.exchange.client.GetChain(), o.entry, release, delay)
 }
 
 // verifyAnchor returns an anchor of set. It verifies received only if no other gateway has sent a valid one.

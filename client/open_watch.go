@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
@@ -17,6 +19,9 @@ import (
 
 // maxRoundBids is far above the gateways' limit, and bounds what a wrong count can make the client plan for.
 const maxRoundBids = 1 << 22
+
+// One of fullWatchInterval rounds of a backlog is watched at every gateway.
+const fullWatchInterval = 64
 
 // roundEvidence is a gateway's verified root, and what is verified about the round's anchor.
 type roundEvidence struct {
@@ -44,12 +49,34 @@ func (o *opening) startWatches(ctx context.Context) {
 	})
 }
 
-// needsAllGateways is false for a small round of a replay that is ahead of its turn. Its watches would cost
-// more than its bids, and if one gateway shows its anchor, no other can add anything.
+// needsAllGateways is false for a small round of a backlog that is ahead of its turn. Its watches would cost a large
+// part of its time, and if one gateway shows its anchor, no other can add anything. A few rounds still find out which gateways serve values.
 func (o *opening) needsAllGateways() bool {
 	isUnanchored := o.evidence != nil && o.evidence.Anchor == nil
 	isOverdue := o.throttle.isOldest() && o.release == nil
-	return o.isLive || o.throttle.allowance.Load().maySuspend || isUnanchored || isOverdue || o.lastError.err != nil || o.fetcher.bidCount > uint64(o.deriver.localLimit)
+	return !o.isBacklog || o.throttle.allowance.Load().maySuspend || isUnanchored || isOverdue || o.lastError.err != nil ||
+		o.fetcher.bidCount > maxSharingKeys || o.target.Round%fullWatchInterval == 0
+}
+
+// hasSignedBidSet reports whether gateway has signed the opening's bid set. In a backlog it asks, because that gateway may not be watched.
+func (o *opening) hasSignedBidSet(ctx context.Context, gateway *endpoint) bool {
+	if _, hasSigned := o.signers.Load(gateway); hasSigned || !o.isBacklog {
+		return hasSigned
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	stream, err := o.startWatch(ctx, gateway, gateway)
+	if err != nil {
+		return false
+	}
+	defer closeStream(stream, cancel)
+	for stream.Receive() {
+		if message := stream.Msg().GetBidSet(); message != nil {
+			set, err := o.verifyBidSet(ctx, gateway, message)
+			return err == nil && set.BidSet == o.bidSet.BidSet
+		}
+	}
+	return false
 }
 
 // watchGateway passes what gateway reports of the round to the opening, until it has the summary.
@@ -72,14 +99,18 @@ func (o *opening) watchGateway(ctx context.Context, gateway *endpoint) {
 	}
 }
 
-func (o *opening) readWatch(ctx context.Context, gateway, connection *endpoint) error {
+func (o *opening) startWatch(ctx context.Context, gateway, connection *endpoint) (*connect.ServerStreamForClient[tuvalov1.WatchOpeningResponse], error) {
 	request, err := newAuthorizedRequest(o.exchange, gateway, &tuvalov1.WatchOpeningRequest{Auction: o.scope.getAuctionName(), Round: uint64(o.target.Round)})
 	if err != nil {
-		return err
+		return nil, err
 	}
+	return connection.opening.WatchOpening(ctx, request)
+}
+
+func (o *opening) readWatch(ctx context.Context, gateway, connection *endpoint) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := connection.opening.WatchOpening(ctx, request)
+	stream, err := o.startWatch(ctx, gateway, connection)
 	if err != nil {
 		return err
 	}

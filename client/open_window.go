@@ -14,10 +14,10 @@ const (
 	// Suspended rounds keep their sealed bids up to maxKeptBytes, which is a part of maxPrefetchBytes.
 	// With Go's default garbage of as much again, that fits in 4 GiB.
 	maxKeptBytes = 3 << 29
-	// All else that they keep takes at most maxPreparedBytes. That is 20 minutes of 10 rounds and 10,000 bids a second.
+	// All else that they keep takes at most maxPreparedBytes. That is half an hour of 10 rounds and 10,000 bids a second.
 	maxPreparedBytes = 256 << 20
 	// These are upper bounds on the memory of a preparedRound, and on that of a bid's hash, size and time in its ranges.
-	preparedBytesPerRound = 12 << 10
+	preparedBytesPerRound = 4 << 10
 	preparedBytesPerBid   = 10
 	keptBytesPerBid       = 48
 )
@@ -84,7 +84,7 @@ func (w *roundWindow) updateRounds() {
 
 func (w *roundWindow) addRound() {
 	added := &pendingRound{throttle: newThrottle(allowance{}), done: make(chan struct{}), round: w.next}
-	w.pending, w.next = append(w.pending, added), w.next+1
+	added.isPipelined, w.pending, w.next = true, append(w.pending, added), w.next+1
 	w.startRound(added)
 }
 

@@ -2,13 +2,17 @@ package client
 
 import (
 	"sync"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
+// releaseBatchDelay is how long a round that is ahead of its turn waits for the releases of others.
+const releaseBatchDelay = 10 * time.Millisecond
+
 // releaseBatcher verifies the releases of concurrent openings together, which takes a small part of the time of single
-// checks. A batch is whatever has queued during the preceding one, so no release waits for others. Its zero value is ready.
+// checks. Its zero value is ready.
 type releaseBatcher struct {
 	queueMutex sync.Mutex
 	queue      []*queuedRelease
@@ -22,12 +26,13 @@ type queuedRelease struct {
 	isValid bool
 }
 
-// tryVerify reports whether release has passed in a batch. A failure may be that of another release.
-func (b *releaseBatcher) tryVerify(chain *network.Chain, entry *network.ScheduleEntry, release network.Release) bool {
+// tryVerify reports whether release has passed in a batch that starts after delay at the latest. A failure may be that of another release.
+func (b *releaseBatcher) tryVerify(chain *network.Chain, entry *network.ScheduleEntry, release network.Release, delay time.Duration) bool {
 	own := &queuedRelease{entry: entry, release: release}
 	b.queueMutex.Lock()
 	b.queue = append(b.queue, own)
 	b.queueMutex.Unlock()
+	time.Sleep(delay)
 
 	b.batchMutex.Lock()
 	defer b.batchMutex.Unlock()

@@ -18,13 +18,13 @@ func TestABatchPassesOnlyValidReleasesOfOneAssignment(t *testing.T) {
 		return queued
 	}
 	sameEpoch, nextEpoch := queueRelease(2), queueRelease(6)
-	require.True(t, batcher.tryVerify(n.Chain, n.GetEntry(1), n.ComputeRelease(1)))
+	require.True(t, batcher.tryVerify(n.Chain, n.GetEntry(1), n.ComputeRelease(1), 0))
 	require.True(t, sameEpoch.isValid)
 	require.False(t, nextEpoch.isValid)
 
 	forged := queueRelease(7)
 	forged.release.Signature = nextEpoch.release.Signature
-	require.False(t, batcher.tryVerify(n.Chain, n.GetEntry(8), n.ComputeRelease(8)))
+	require.False(t, batcher.tryVerify(n.Chain, n.GetEntry(8), n.ComputeRelease(8), 0))
 	require.False(t, forged.isValid)
 	require.Empty(t, batcher.queue)
 }

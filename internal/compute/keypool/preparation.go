@@ -43,7 +43,7 @@ func (p *Pool) PrepareVerifier(ctx context.Context, priority Priority, encapsula
 		copy(state.terms[first:], state.check.AddPoints(decodeEncapsulations(encapsulations[first*EncapsulationSize:end*EncapsulationSize])))
 	})
 	if err == nil {
-		err = p.StartJob(ctx, priority.forDecoding(), 1, func(int) { state.check.VerifyPoints() }).Wait()
+		err = p.StartJob(ctx, priority.forDecoding(), 1, func(int) { state.check.FinishPoints() }).Wait()
 	}
 	if err != nil {
 		return nil, err

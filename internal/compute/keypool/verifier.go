@@ -26,7 +26,7 @@ const VerifyBatchSize = batchcheck.BatchSize
 // It is safe for concurrent use. A position is the index of an encapsulation among all that were added.
 //
 //  1. AddEncapsulations runs as the bids arrive, before the trigger.
-//  2. StartPairings follows the last of those calls, once the round key is known.
+//  2. StartPairings follows the last of those calls, once the round key is known. In a backlog, JoinGroup does instead.
 //  3. DeriveKeys takes one value for each position, and yields provisional keys.
 //  4. Verify follows the last of those calls, and corrects the keys that were wrong.
 //
@@ -44,6 +44,10 @@ type Verifier struct {
 	pendingCount    atomic.Int64
 	startPairingJob func() *Job
 	pairingJob      chan *Job
+
+	// These are set by JoinGroup.
+	group          *checkGroup
+	stopAbandoning func() bool
 }
 
 // NoWorker is the Worker of a Correction for a point outside G1.
@@ -123,14 +127,18 @@ func (v *Verifier) DeriveKeys(first int, values []byte, worker int, tryKey func(
 	if err := v.positions.checkRange(first, len(values)/ValueSize); err != nil {
 		return err
 	}
-	v.check.Start(v.positions.getCount())
+	check := v.check
+	if v.group != nil {
+		check = v.group.check
+	}
+	check.Start(v.positions.getCount())
 	for chunk := range slices.Chunk(values, VerifyBatchSize*ValueSize) {
 		added := answer{first: first, worker: worker, values: chunk}
 		if err := v.positions.addAnswer(added); err != nil {
 			return err
 		}
 		b := v.positions.readBatch(added.first, added.getEnd())
-		v.check.AddValues(b.terms, chunk, b.values)
+		check.AddValues(b.terms, chunk, b.values)
 		v.tryKeys(added, b, tryKey)
 		b.release()
 		first = added.getEnd()
@@ -166,13 +174,7 @@ func (v *Verifier) Verify(ctx context.Context, priority Priority) ([]Correction,
 	if err != nil {
 		return nil, err
 	}
-	var pairings *Job
-	select {
-	case pairings = <-v.pairingJob: // DeriveKeys has decoded every block.
-	default:
-		return nil, errors.New("each call of Verify needs an earlier call of StartPairings")
-	}
-	if hasPassed, err := v.runTests(ctx, priority, v.check, pairings); hasPassed || err != nil {
+	if hasPassed, err := v.runFirstCheck(ctx, priority); hasPassed || err != nil {
 		return nil, err
 	}
 	corrections, err := v.correctInvalidPoints(ctx, priority, answers)
@@ -191,6 +193,18 @@ func (v *Verifier) Verify(ctx context.Context, priority Priority) ([]Correction,
 		corrections = append(corrections, found...)
 	}
 	return corrections, nil
+}
+
+func (v *Verifier) runFirstCheck(ctx context.Context, priority Priority) (hasPassed bool, err error) {
+	if v.group != nil {
+		return v.waitForGroup(ctx, priority)
+	}
+	select {
+	case pairings := <-v.pairingJob: // DeriveKeys has decoded every block.
+		return v.runTests(ctx, priority, v.check, pairings)
+	default:
+		return false, errors.New("each call of Verify needs an earlier call of StartPairings")
+	}
 }
 
 func (v *Verifier) runTests(ctx context.Context, priority Priority, check *batchcheck.Check, pairings *Job) (hasPassed bool, err error) {

@@ -32,6 +32,7 @@ var livePriority = NewPriority(2, true, 0, time.Time{})
 type roundFixture struct {
 	testing.TB
 	pool                   *Pool
+	network                *networktest.Network
 	target                 bid.Target
 	opener                 *bid.Opener
 	bids                   []*bid.Sealed
@@ -43,7 +44,7 @@ func newRoundFixture(t testing.TB, threadCount, bidCount int) *roundFixture {
 	var threads sync.WaitGroup
 	threads.Go(func() { f.pool.Run(t.Context()) })
 	t.Cleanup(threads.Wait)
-	f.target = bid.NewTarget(n.Chain.ID, n.GetEntry(2).Epoch, 2)
+	f.network, f.target = n, bid.NewTarget(n.Chain.ID, n.GetEntry(2).Epoch, 2)
 	sealer, err := bid.NewSealer(f.target)
 	require.NoError(t, err)
 	f.opener, err = bid.NewOpener(f.target, n.ComputeRelease(2).Key)

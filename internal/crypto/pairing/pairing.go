@@ -163,10 +163,15 @@ func (f *Fixed) Pair(points []bls12381.G1Affine, results []bls12381.GT) {
 
 // PairReference returns e(point, q), computed by gnark-crypto on every CPU.
 func (f *Fixed) PairReference(point *bls12381.G1Affine) bls12381.GT {
-	// PairFixedQ overwrites the lines with their values at the point, so it gets a copy.
-	result, err := bls12381.PairFixedQ([]bls12381.G1Affine{*point}, []lineTable{*f.getLines()})
+	return bls12381.FinalExponentiation(new(f.RunMillerLoop(point)))
+}
+
+// RunMillerLoop is PairReference without the final exponentiation, which a product of pairings needs only once.
+func (f *Fixed) RunMillerLoop(point *bls12381.G1Affine) bls12381.GT {
+	// MillerLoopFixedQ overwrites the lines with their values at the point, so it gets a copy.
+	result, err := bls12381.MillerLoopFixedQ([]bls12381.G1Affine{*point}, []lineTable{*f.getLines()})
 	if err != nil {
-		panic(err) // PairFixedQ fails only if its two slices differ in length.
+		panic(err) // It fails only if its two slices differ in length.
 	}
 	return result
 }

@@ -39,7 +39,9 @@ func (t Term) IsIdentity() bool { return t.isIdentity }
 // AddValues, and HasPassed follows all of these. Apart from this order, all calls may be concurrent.
 // Until Start, it takes about 13 kB.
 type Check struct {
+	// sum replaces summer after FinishPoints.
 	summer *curve.Summer
+	sum    bls12381.G1Affine
 	// missingCount is the number of terms without a value, or with a refused one.
 	missingCount atomic.Int64
 	expected     *bls12381.GT
@@ -70,6 +72,20 @@ func (c *Check) AddPoints(points []bls12381.G1Affine) []Term {
 	return terms
 }
 
+// FinishPoints follows the last AddPoints, and no other call may be concurrent. It does all
+// remaining work that needs no key, after which the Check takes a few hundred bytes until Start.
+func (c *Check) FinishPoints() {
+	c.VerifyPoints()
+	c.sum, c.summer = c.computeSum(), nil
+}
+
+func (c *Check) computeSum() bls12381.G1Affine {
+	if c.summer == nil {
+		return c.sum
+	}
+	return c.summer.ComputeSum()
+}
+
 // Start returns the number of tests. Its first call chooses the fastest for valueCount values, and any choice is sound.
 func (c *Check) Start(valueCount int) (testCount int) {
 	c.start.Do(func() {
@@ -93,7 +109,7 @@ func (c *Check) AddValues(terms []Term, encoded []byte, values []kernel.Value) {
 
 // PairSum computes the expected product. It uses gnark-crypto, because the workers run the same kernel as this process.
 func (c *Check) PairSum(key *pairing.Fixed) {
-	c.expected = new(key.PairReference(new(c.summer.ComputeSum())))
+	c.expected = new(key.PairReference(new(c.computeSum())))
 }
 
 // RunTest tests whether the product of the values under one digit of their weights is in GT. It may be called once for each test.
