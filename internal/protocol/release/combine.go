@@ -16,8 +16,8 @@ const (
 	// combineRetryDelay applies if valid shares combine to an invalid value,
 	// which only an inconsistent epoch record or a hardware fault can cause.
 	combineRetryDelay = time.Second
-	// maxCombineBatch fills the lanes of the vector kernel twice. A round waits up to combineBatchDelay for others.
-	maxCombineBatch   = 16
+	// maxCombineBatch rounds are verified in the lanes of the vector kernel too. A round waits up to combineBatchDelay for others.
+	maxCombineBatch   = 32
 	combineBatchDelay = 50 * time.Millisecond
 )
 

@@ -34,7 +34,7 @@ var (
 	profileSeconds = flag.Int("profile-seconds", 0, "write a CPU profile of this length to -directory for one node of each kind")
 	roundCount     = flag.Int("rounds", 600, "the rounds that the outage lasts")
 	marketCount    = flag.Int("markets", 1, "the markets, with five gateways each; the times are those of the default market")
-	stepRounds     = flag.Int("step-rounds", 3600, "the clocks advance by this many rounds at a time; 2 suits epochs of 20s")
+	stepRounds     = flag.Int("step-rounds", 3600, "the clocks advance by this many rounds at a time; 2 suits epochs of 20s; 8 lets keypers at a period of 100ms keep their key shares ahead")
 	epochDuration  = flag.Duration("epoch-duration", time.Hour, "")
 	warmUp         = flag.Duration("warm-up", 40*time.Second, "the time in which the keypers save key shares ahead; an hour of them needs 75s")
 )
@@ -97,7 +97,7 @@ func BenchmarkBacklog(b *testing.B) {
 	if *nodeBinary == "" {
 		b.Skip("needs -node-binary")
 	}
-	ctx := devnettest.NewContext(b)
+	ctx := b.Context()
 	var markets []string
 	for index := 1; index < *marketCount; index++ {
 		markets = append(markets, fmt.Sprint("m", index))
@@ -162,6 +162,9 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 	require.NoError(b, <-watchResult)
 	report("releases")
+	requestCount, err := devnettest.FetchMetric(ctx, waiting[0], "tuvalo_share_requests_total")
+	require.NoError(b, err)
+	b.ReportMetric(requestCount, "share-requests-of-a-keyper")
 	// Proofs are archived oldest first, so a sample shows when all are complete.
 	for round := first + (last-first)%100; round <= last; round += 100 {
 		_, err := connection.GetProof(ctx, round)
