@@ -59,12 +59,11 @@ func (j *Job) Run() { j.run() }
 // batches grow with the load.
 func (m *Machine) hasIdleWorker() bool { return m.runningJobCount < m.config.WorkerCount }
 
-func (m *Machine) startJob(run func(), apply func(now time.Time)) *Job {
+func (m *Machine) startJob(run func(), apply func(now time.Time)) {
 	m.runningJobCount++
 	job := &Job{run: run, apply: func(now time.Time) {
 		m.runningJobCount--
 		apply(now)
 	}}
 	m.output.Jobs = append(m.output.Jobs, job)
-	return job
 }

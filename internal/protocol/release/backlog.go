@@ -19,6 +19,8 @@ type backlogState struct {
 	isBehind bool
 	// stallAt is the time from which the divided rounds count as stalled.
 	stallAt time.Time
+	// sweepAt is the earliest time for the next sweep of a long backlog.
+	sweepAt time.Time
 	// isWindowFull is set if the last scan left rounds waiting for the window.
 	isWindowFull bool
 	// priorityJobCount counts the running jobs of trackPriorityJob. Spare work waits for them, and until spareWorkAt.
@@ -51,6 +53,9 @@ func (m *Machine) scanBacklog(now time.Time) {
 	}
 	unfinished := m.findUnfinished(m.getMissing(m.trigger).Subtract(roundset.New(1, m.erasedThrough)).Subtract(roundset.CollectRounds(confirmed)))
 	capacity := backlogWindow - len(confirmed)
+	if capacity > 0 && len(unfinished) > 0 {
+		m.backlog.sweepAt = now
+	}
 	for _, rounds := range unfinished {
 		for round := rounds.First; round <= rounds.Last; round++ {
 			// Later rounds wait for the older ones, so a full window must yield to them.

@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	maxClaimBatch = 256
 	// partialBatchInterval separates the smaller batches of a large backlog.
 	partialBatchInterval = 50 * time.Millisecond
 	// claimPenalty is how long a peer's combined values are ignored after an
@@ -90,7 +89,7 @@ func verifyAll(backend Backend, items []*verification) {
 
 // isReleaseDeferrable reports whether the round is in a backlog and only a member's own copy
 // of its release is missing. Clients read the gateways' copies, so it waits until the node is
-// idle. A low priority would not do: with one core, Go shares it evenly between all jobs.
+// idle. A low priority would not do: on busy cores, such a thread holds up its whole process.
 // A combiner does not wait, because a false claim would hold up its combination.
 func (s *roundState) isReleaseDeferrable() bool {
 	return s.divided && s.key != nil && s.committee.isMember && !s.requestedAll
@@ -107,7 +106,7 @@ func (m *Machine) verifyClaims(now time.Time, stage Stage) {
 		if len(state.claims) == 0 || state.verifyingClaim || state.getStage() != stage {
 			continue
 		}
-		if len(batch) == maxClaimBatch || (len(batch) > 0 && !batch[0].hasSameEpoch(state)) {
+		if len(batch) == m.getBatchLimit() || (len(batch) > 0 && !batch[0].hasSameEpoch(state)) {
 			m.startClaimBatch(batch)
 			batch = nil
 		}
@@ -128,7 +127,7 @@ func (m *Machine) verifyClaims(now time.Time, stage Stage) {
 		return
 	}
 	// A full batch costs a quarter as much per value, so a large backlog's claims accumulate.
-	isDeferrable := len(m.rounds) >= largeBacklog && len(batch) < maxClaimBatch && batch[len(batch)-1].divided
+	isDeferrable := len(m.rounds) >= largeBacklog && len(batch) < m.getBatchLimit() && batch[len(batch)-1].divided
 	if !isDeferrable || m.isDue(now, m.backlog.partialBatchAt[stage]) {
 		m.startClaimBatch(batch)
 		m.backlog.partialBatchAt[stage] = now.Add(partialBatchInterval)
@@ -153,10 +152,8 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 		}
 		claims[index], items[index] = chosen, item
 	}
-	// A low priority for the only worker would delay every later job too.
-	isBackground := m.config.WorkerCount > 1 && len(batch) > 1 && batch[0].isReleaseDeferrable()
 	finishPriorityJob := m.trackPriorityJob(batch, batch[0].key == nil)
-	job := m.startJob(func() { verifyAll(m.config.Backend, items) }, func(now time.Time) {
+	m.startJob(func() { verifyAll(m.config.Backend, items) }, func(now time.Time) {
 		finishPriorityJob(now)
 		for index, state := range batch {
 			state.verifyingClaim = false
@@ -174,7 +171,6 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 			}
 		}
 	})
-	job.IsBackground = isBackground
 }
 
 // forwardClaim announces a verified value of a backlog's round for which this node has become a combiner.

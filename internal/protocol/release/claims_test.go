@@ -22,7 +22,7 @@ func (v *countingVerifier) Verify(_ []Statement, values []network.G2) bool {
 
 func TestInvalidValueCostsOneCheckForEachSender(t *testing.T) {
 	const invalidIndex = 9
-	senders, items := make([]peer, 4), make([]*verification, maxClaimBatch)
+	senders, items := make([]peer, 4), make([]*verification, minBatchLimit)
 	for index := range items {
 		items[index] = &verification{sender: &senders[index%len(senders)], values: []network.G2{{1}}}
 	}

@@ -19,6 +19,8 @@ const (
 	// maxCombineBatch rounds are verified in the lanes of the vector kernel too. A round waits up to combineBatchDelay for others.
 	maxCombineBatch   = 32
 	combineBatchDelay = 50 * time.Millisecond
+	// Each batch is a message to every peer. No member waits for the releases of a long backlog, and its last batch does not wait.
+	longBacklogReleaseDelay = 250 * time.Millisecond
 )
 
 // selection is a set of shares that a job owns.
@@ -80,14 +82,14 @@ func (m *Machine) combineShares(now time.Time, state *roundState) {
 
 func (s *roundState) isOwnBacklogRound() bool { return s.divided && s.rank == 0 }
 
-// combineOwnRounds combines the node's part of a backlog, in batches of rounds that have the same signers.
+// combineOwnRounds combines the node's part of a backlog, in jobs of several rounds.
 func (m *Machine) combineOwnRounds(now time.Time) {
-	if !m.hasIdleWorker() {
-		return
-	}
-	var batches [][]*combination
+	var batches [stageCount][]*combination
 	var awaitsShares [stageCount]bool
 	for _, state := range m.rounds {
+		if !m.hasIdleWorker() {
+			return
+		}
 		if !state.isOwnBacklogRound() {
 			continue
 		}
@@ -95,23 +97,17 @@ func (m *Machine) combineOwnRounds(now time.Time) {
 		if selected == nil {
 			// A round that has just fallen due must not hold up the last batch of those before it.
 			awaitsShares[stage] = awaitsShares[stage] || !state.stages[stage].combining && !state.isPushed(now)
-			continue
-		}
-		index := slices.IndexFunc(batches, func(batch []*combination) bool {
-			return batch[0].state.hasSameEpoch(state) && slices.Equal(batch[0].indexes, selected.indexes)
-		})
-		if index < 0 {
-			index, batches = len(batches), append(batches, nil)
-		}
-		if batches[index] = append(batches[index], selected); len(batches[index]) == maxCombineBatch {
-			m.startCombine(batches[index])
-			batches = slices.Delete(batches, index, index+1)
+		} else if batches[stage] = append(batches[stage], selected); len(batches[stage]) == maxCombineBatch {
+			m.startCombine(batches[stage])
+			batches[stage] = nil
 		}
 	}
-	for _, batch := range batches {
-		oldest := batch[0]
-		readyAt := oldest.state.stages[oldest.stage].combineAt
-		if m.hasIdleWorker() && (!awaitsShares[oldest.stage] || m.isDue(now, readyAt.Add(combineBatchDelay))) {
+	for stage, batch := range batches {
+		delay := combineBatchDelay
+		if Stage(stage) == StageSignature && len(m.rounds) >= minSharedBacklog && !m.backlog.isWindowFull {
+			delay = longBacklogReleaseDelay
+		}
+		if len(batch) > 0 && m.hasIdleWorker() && (!awaitsShares[stage] || m.isDue(now, batch[0].state.stages[stage].combineAt.Add(delay))) {
 			m.startCombine(batch)
 		}
 	}
@@ -159,7 +155,7 @@ func (m *Machine) selectShares(now time.Time, state *roundState) *combination {
 
 // combineAll combines batch at once. If that fails, it combines singly up to the first failure and checks those shares.
 // The rest stay untried, so that a liar in every round costs one such check.
-func combineAll(backend Backend, batch []*combination) {
+func combineAll(backend Backend, batch []*combination) (areAllValid bool) {
 	statements, shares := make([]Statement, len(batch)), make([][]*Share, len(batch))
 	for index, c := range batch {
 		statements[index], shares[index] = c.statement, c.shares
@@ -175,16 +171,38 @@ func combineAll(backend Backend, batch []*combination) {
 			c.checkShares(c.statement)
 		}
 		if !c.isValid {
-			return
+			return false
 		}
 	}
+	return true
+}
+
+// groupBySigners splits batch into the sets that Backend.Combine takes at once.
+func groupBySigners(batch []*combination) (groups [][]*combination) {
+	for _, c := range batch {
+		index := slices.IndexFunc(groups, func(group []*combination) bool {
+			return group[0].state.hasSameEpoch(c.state) && slices.Equal(group[0].indexes, c.indexes)
+		})
+		if index < 0 {
+			index, groups = len(groups), append(groups, nil)
+		}
+		groups[index] = append(groups[index], c)
+	}
+	return groups
 }
 
 func (m *Machine) startCombine(batch []*combination) {
 	for _, c := range batch {
 		c.state.stages[c.stage].combining = true
 	}
-	m.startJob(func() { combineAll(m.config.Backend, batch) }, func(now time.Time) {
+	groups := groupBySigners(batch)
+	m.startJob(func() {
+		for _, group := range groups {
+			if !combineAll(m.config.Backend, group) {
+				return
+			}
+		}
+	}, func(now time.Time) {
 		for _, c := range batch {
 			if c.state.stages[c.stage].combining = false; c.isTried {
 				m.applyCombination(now, c)

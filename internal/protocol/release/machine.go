@@ -44,7 +44,8 @@ const (
 	// operation. After a larger one, the rounds may be finished elsewhere.
 	maxLiveStep = 4
 	// lockWindow replaces both headWindow and maxLiveStep for locks, of which 100 can share a trigger.
-	lockWindow = 256
+	lockWindow                   = 256
+	minBatchLimit, maxBatchLimit = 256, 512
 	// A message waits for a pass over a large backlog for up to flushDelayPerRound times its size, or minFlushDelay.
 	// A pass takes about 0.5 µs a round, so that limits passes to a twentieth of a core.
 	minFlushDelay      = 5 * time.Millisecond
@@ -296,20 +297,7 @@ func (m *Machine) Flush(now time.Time) Output {
 	m.verifyClaims(now, StageKey)
 	m.verifyClaims(now, StageSignature)
 	m.backlog.isBehind = !m.hasIdleWorker()
-	var queue queuePositions
-	for _, state := range m.rounds {
-		if state.round > m.trigger {
-			break
-		}
-		m.takeOverLateKey(now, state)
-		if !state.isOwnBacklogRound() {
-			m.combineShares(now, state)
-		}
-		m.prepareRelease(state)
-		m.pushToSkipped(now, state)
-		m.relayPostponedKey(now, state)
-		m.requestShares(now, state, queue.addRound(state))
-	}
+	m.sweepRounds(now)
 	m.prepareNextRound(now)
 	m.advanceReleasedThrough()
 	m.listArrivals(now)
@@ -320,6 +308,36 @@ func (m *Machine) Flush(now time.Time) Output {
 	m.output = Output{}
 	return output
 }
+
+// sweepRounds does what Flush has not done in batches. A long backlog needs that
+// only for its first requests and after a fault, so the end of a job causes no sweep there.
+func (m *Machine) sweepRounds(now time.Time) {
+	if len(m.rounds) >= minSharedBacklog && !m.isDue(now, m.backlog.sweepAt) {
+		return
+	}
+	m.backlog.sweepAt = now.Add(m.getPassInterval())
+	var queue queuePositions
+	for _, state := range m.rounds {
+		if state.round > m.trigger {
+			break
+		}
+		m.takeOverLateKey(now, state)
+		if !state.isOwnBacklogRound() {
+			m.combineShares(now, state)
+			if progress := &state.stages[state.getStage()]; progress.overdue || progress.combining {
+				m.backlog.sweepAt = now
+			}
+		}
+		m.prepareRelease(state)
+		m.pushToSkipped(now, state)
+		m.relayPostponedKey(now, state)
+		m.requestShares(now, state, queue.addRound(state))
+	}
+}
+
+// getBatchLimit bounds the rounds of a job that signs or verifies. Each job costs a pass and
+// a message to many peers, but a short backlog must still be spread over the workers.
+func (m *Machine) getBatchLimit() int { return min(max(len(m.rounds)/8, minBatchLimit), maxBatchLimit) }
 
 // getPassInterval returns the time by which visits to all unfinished rounds should be apart.
 func (m *Machine) getPassInterval() time.Duration {

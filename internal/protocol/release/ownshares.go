@@ -9,8 +9,6 @@ import (
 const (
 	// maxLoadBatch bounds the key shares of one job, which share one fsync.
 	maxLoadBatch = 512
-	// The shares of one job go to each requester in one message.
-	maxSignBatch = 256
 	// ownShareRetryDelay is the pause of a member that lacks its secret share.
 	ownShareRetryDelay = 200 * time.Millisecond
 )
@@ -107,7 +105,7 @@ func (m *Machine) signSelectedKeys(now time.Time, isSelected func(*roundState) b
 		batch, statements = nil, nil
 	}
 	for _, state := range m.rounds {
-		if len(batch) == maxSignBatch || len(batch) > 0 && !batch[0].hasSameEpoch(state) {
+		if len(batch) == m.getBatchLimit() || len(batch) > 0 && !batch[0].hasSameEpoch(state) {
 			startBatch()
 		}
 		if state.round > m.signableThrough || !m.hasIdleWorker() {
