@@ -25,7 +25,7 @@ func TestLaterRoundsShareAByteBudget(t *testing.T) {
 		}
 		return fetched
 	}
-	require.Equal(t, []uint64{2000, 20, 12, 0}, listFetchedSizes(false, 2000, 20, 2000, 1))
+	require.Equal(t, []uint64{2000, 60, 36, 0}, listFetchedSizes(false, 2000, 60, 2000, 1))
 	require.Equal(t, []uint64{2000, 4, 700, 320, 0}, listFetchedSizes(true, 2000, 4, 700, 700, 4))
 	require.Equal(t, []uint64{4, 700, 700, 644, 0}, listFetchedSizes(true, 4, 700, 700, 700, 4))
 }
@@ -64,7 +64,7 @@ func FuzzParseRange(f *testing.F) {
 }
 
 func TestALargeRoundDecodesItsPointsLongBeforeItsTurn(t *testing.T) {
-	pending := make([]*pendingRound, maxWatchedRoundCount)
+	pending := make([]*pendingRound, 2*workingRoundCount)
 	for index := range pending {
 		pending[index] = &pendingRound{throttle: newThrottle(allowance{})}
 	}

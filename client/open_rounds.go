@@ -13,21 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const (
-	// OpenRounds works on workingRoundCount rounds at once, which hides the round trips of a replay.
-	workingRoundCount = 32
-	// Beyond maxWorkingBytes they would only queue at the workers.
-	maxWorkingBytes = 24 << 20
-	// While the oldest round is not released, it watches up to maxWatchedRoundCount
-	// and fetches their sealed bids: those of a large round to come, or of an outage.
-	// Each watch takes up to two connections of a proxy at each gateway, and Debian's nginx has 768.
-	maxWatchedRoundCount = 64
-	// The sealed bids of all rounds but the oldest take at most maxPrefetchBytes, which holds the largest round.
-	maxPrefetchBytes = 2 << 30
-	// For rounds that were released before they were asked for, holding more than maxReplayBytes gains nothing.
-	maxReplayBytes   = 32 << 20
-	throttleInterval = 100 * time.Millisecond
-)
+const throttleInterval = 100 * time.Millisecond
 
 // allowance is what one round of OpenRounds may do ahead of its turn.
 type allowance struct {
@@ -91,11 +77,15 @@ type pendingRound struct {
 	done   chan struct{}
 	opened *EarlyRound
 	err    error
+	// scheduled is closed once the round has its schedule entry, and previousScheduled is that of its predecessor.
+	scheduled, previousScheduled chan struct{}
 	// hasSuspended is set once the round's goroutine has left throttle.prepared.
 	hasSuspended atomic.Bool
 	// The fields below belong to the loop. A round is suspended at most once.
 	round                              network.Round
 	maySuspend, isSuspended, isResumed bool
+	// isLate is set if the round is overdue, and the oldest round does not wait for the keypers.
+	isLate bool
 }
 
 // OpenRounds yields every round from first on, in order and without holes,
@@ -154,8 +144,25 @@ func streamRounds(ctx context.Context, genesis *network.Genesis, first network.R
 	}
 }
 
+// waitUntilScheduled lets only one round of a stream poll for the schedule. openRound repeats any error.
+func (e *Exchange) waitUntilScheduled(ctx context.Context, round network.Round, pending *pendingRound) {
+	defer close(pending.scheduled)
+	ctx, cancel := e.client.bindContext(ctx)
+	defer cancel()
+	select {
+	case <-pending.previousScheduled:
+	case <-ctx.Done():
+	}
+	if e.waitForHorizon(ctx, round) == nil {
+		_, _ = e.client.waitScheduleEntry(ctx, round)
+	}
+}
+
 // openPendingRound closes pending.done once it has the round or a final error, unless it suspends the round.
 func (e *Exchange) openPendingRound(ctx context.Context, round network.Round, pending *pendingRound) {
+	if pending.prepared == nil {
+		e.waitUntilScheduled(ctx, round, pending)
+	}
 	for {
 		wasOldest := pending.isOldest()
 		err := e.openRound(ctx, e.client.selectRounds(), round, pending.throttle, func(opened *EarlyRound) {

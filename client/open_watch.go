@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -38,7 +40,7 @@ func (o *opening) addEvidence(evidence *roundEvidence) {
 
 // startWatches watches every gateway that the round needs by now.
 func (o *opening) startWatches(ctx context.Context) {
-	only, isFirstCall := o.exchange.replayGateway.Load(), len(o.unwatched) == len(o.gateways)
+	only, isFirstCall := o.chooseOnlyGateway(), len(o.unwatched) == len(o.gateways)
 	needsAll := o.needsAllGateways() || (isFirstCall && !slices.Contains(o.gateways, only))
 	o.unwatched = slices.DeleteFunc(o.unwatched, func(gateway *endpoint) bool {
 		isNeeded := needsAll || (isFirstCall && gateway == only)
@@ -49,13 +51,32 @@ func (o *opening) startWatches(ctx context.Context) {
 	})
 }
 
-// needsAllGateways is false for a small round of a backlog that is ahead of its turn. Its watches would cost a large
-// part of its time, and if one gateway shows its anchor, no other can add anything. A few rounds still find out which gateways serve values.
+// chooseOnlyGateway returns the gateway to watch unless the round needs all, or nil.
+func (o *opening) chooseOnlyGateway() *endpoint {
+	if o.isBacklog {
+		return o.exchange.replayGateway.Load()
+	}
+	turn := int(o.target.Round % network.Round(len(o.gateways)))
+	for offset := range o.gateways {
+		if gateway := o.gateways[(turn+offset)%len(o.gateways)]; gateway.isHealthy() {
+			return gateway
+		}
+	}
+	return o.gateways[turn]
+}
+
+// needsAllGateways is false for a round that is far ahead of its turn, and for a small round of a backlog. The watches of the latter would cost
+// a large part of its time, and if one gateway shows its anchor, no other can add anything. A few rounds still find out which gateways serve values.
 func (o *opening) needsAllGateways() bool {
 	isUnanchored := o.evidence != nil && o.evidence.Anchor == nil
+	if isUnanchored || (o.throttle.allowance.Load().maySuspend && o.bidSet == nil) {
+		return true
+	}
+	if !o.isBacklog {
+		return o.throttle.isTurnNear()
+	}
 	isOverdue := o.throttle.isOldest() && o.release == nil
-	return !o.isBacklog || o.throttle.allowance.Load().maySuspend || isUnanchored || isOverdue || o.lastError.err != nil ||
-		o.fetcher.bidCount > maxSharingKeys || o.target.Round%fullWatchInterval == 0
+	return isOverdue || o.lastError.err != nil || o.fetcher.bidCount > maxSharingKeys || o.target.Round%fullWatchInterval == 0
 }
 
 // hasSignedBidSet reports whether gateway has signed the opening's bid set. In a backlog it asks, because that gateway may not be watched.
@@ -92,9 +113,13 @@ func (o *opening) watchGateway(ctx context.Context, gateway *endpoint) {
 			return
 		}
 		o.sendEvent(ctx, func() error { return o.handleGatewayError(gateway, err) })
+		failedAt := time.Now()
 		// Hundreds of rounds may be watched, and only the nearest ones have to find a returning gateway soon.
 		if !wakeup.Sleep(ctx, retry.drawNextDelay()) || !wakeup.Wait(ctx, o.throttle.turnIsNear, overdueInterval) {
 			return
+		}
+		if !o.throttle.isOldest() && !isRefusal(err) {
+			o.exchange.workers.getRemoteRecord(gateway).watchRetries.waitForTurn(ctx, failedAt)
 		}
 	}
 }
@@ -124,7 +149,9 @@ func (o *opening) readWatch(ctx context.Context, gateway, connection *endpoint) 
 		if message.GetBidCount() > maxRoundBids || message.GetByteCount() > message.GetBidCount()*uint64(bid.MaxSealedSize) {
 			return markInvalid(fmt.Errorf("no round has %d bids of %d bytes", message.GetBidCount(), message.GetByteCount()))
 		}
-		o.exchange.workers.getRemoteRecord(gateway).servesValues.Store(message.GetServesPairingValues())
+		record := o.exchange.workers.getRemoteRecord(gateway)
+		record.servesValues.Store(message.GetServesPairingValues())
+		record.watchRetries.recordSuccess()
 		if message.GetBidSet() != nil {
 			if set, err = o.verifyBidSet(ctx, gateway, message.GetBidSet()); err != nil {
 				return err

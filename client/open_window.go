@@ -9,6 +9,23 @@ import (
 )
 
 const (
+	// OpenRounds works on workingRoundCount rounds at once, which it watches at every gateway.
+	workingRoundCount = 32
+	// Beyond maxWorkingBytes they would only queue at the workers.
+	maxWorkingBytes = 24 << 20
+	// A round of a backlog passes through four queues: for its release, its bids, its worker and its check. So more of them run at once.
+	backlogRoundCount = 128
+	maxBacklogBytes   = 64 << 20
+	// While the oldest round is not released, each gateway also reports farRoundsPerGateway later ones, whose sealed bids
+	// are fetched: those of a large round to come, or of an outage. With five gateways and a period of 100 ms, that is 19 s ahead.
+	// Each watch takes up to two connections of a proxy at its gateway, and Debian's nginx has 768.
+	farRoundsPerGateway = 32
+	// The sealed bids of all rounds but the oldest take at most maxPrefetchBytes, which holds the largest round.
+	maxPrefetchBytes = 2 << 30
+	// For rounds that were released before they were asked for, holding more than maxReplayBytes gains nothing.
+	maxReplayBytes = 96 << 20
+	allowanceStep  = 32 << 20
+
 	// An outage has begun once the oldest round has been overdue, and without a key, for outageDelay.
 	outageDelay = time.Second
 	// Suspended rounds keep their sealed bids up to maxKeptBytes, which is a part of maxPrefetchBytes.
@@ -40,12 +57,19 @@ type roundWindow struct {
 	size        int
 	hasWaited   bool
 	oldestSince time.Time
+	// lastScheduled is the channel scheduled of the round before next.
+	lastScheduled chan struct{}
 	// The suspended rounds have suspendedBytes of sealed bids, and keep keptBytes of them.
 	suspendedBytes, keptBytes, preparedBytes uint64
 }
 
 func newRoundWindow(genesis *network.Genesis, first network.Round, startOpening func(network.Round, *pendingRound, func())) *roundWindow {
-	return &roundWindow{genesis: genesis, startOpening: startOpening, suspended: make(chan struct{}, 1), next: first, size: 2, oldestSince: time.Now()}
+	w := &roundWindow{
+		genesis: genesis, startOpening: startOpening, suspended: make(chan struct{}, 1),
+		next: first, size: 2, oldestSince: time.Now(), lastScheduled: make(chan struct{}),
+	}
+	close(w.lastScheduled)
+	return w
 }
 
 // updateRounds reads the local clock only to select the window, so a wrong one changes no result.
@@ -56,23 +80,29 @@ func (w *roundWindow) updateRounds() {
 		}
 		return round.isSuspended
 	})
-	for len(w.pending) < w.size {
+	now := time.Now()
+	dueRound, overdueRound := w.genesis.GetDueRound(now), w.genesis.GetDueRound(now.Add(-outageDelay))
+	for len(w.pending) < w.size && (len(w.pending) < workingRoundCount || w.next <= overdueRound) {
 		w.addRound()
 	}
-	now, oldest := time.Now(), w.pending[0]
-	isWaiting, dueRound := w.hasWaited && !oldest.isKeySet.Load(), w.genesis.GetDueRound(now)
-	isOutage := isWaiting && now.Sub(w.oldestSince) >= outageDelay && oldest.round <= w.genesis.GetDueRound(now.Add(-outageDelay))
+	oldest := w.pending[0]
+	isWaiting := w.hasWaited && !oldest.isKeySet.Load()
+	isOutage := isWaiting && now.Sub(w.oldestSince) >= outageDelay && oldest.round <= overdueRound
 	mayGrow := isWaiting && (oldest.isLive.Load() || isOutage) && w.preparedBytes < maxPreparedBytes
 	last := min(w.genesis.GetDueRound(now.Add(watchHorizon)), w.next+workingRoundCount)
-	for mayGrow && len(w.running) < maxWatchedRoundCount && w.next <= last {
+	for mayGrow && len(w.running) < w.getRunningLimit(dueRound) && w.next <= last {
 		w.addRound()
 	}
 	// The suspended rounds behind these cannot be near their turn.
-	rounds := slices.Clone(w.pending[:min(len(w.pending), maxWatchedRoundCount)])
+	rounds := slices.Clone(w.pending[:min(len(w.pending), backlogRoundCount)])
 	for _, round := range w.running {
-		if round.maySuspend = isOutage && round.round <= dueRound; round.round >= oldest.round+maxWatchedRoundCount {
+		if round.round >= oldest.round+backlogRoundCount {
 			rounds = append(rounds, round)
 		}
+	}
+	for _, round := range rounds {
+		round.maySuspend = isOutage && round.round <= dueRound
+		round.isLate = !isOutage && round.round <= overdueRound
 	}
 	divideAllowances(rounds, w.keptBytes)
 	for _, round := range rounds {
@@ -82,8 +112,18 @@ func (w *roundWindow) updateRounds() {
 	}
 }
 
+// getRunningLimit is lower if the next round is due, because it is then watched at every gateway.
+func (w *roundWindow) getRunningLimit(dueRound network.Round) int {
+	if w.next <= dueRound {
+		return workingRoundCount + farRoundsPerGateway
+	}
+	return workingRoundCount + farRoundsPerGateway*len(w.genesis.Roster.Gateways)
+}
+
 func (w *roundWindow) addRound() {
 	added := &pendingRound{throttle: newThrottle(allowance{}), done: make(chan struct{}), round: w.next}
+	added.previousScheduled, added.scheduled = w.lastScheduled, make(chan struct{})
+	w.lastScheduled = added.scheduled
 	added.isPipelined, w.pending, w.next = true, append(w.pending, added), w.next+1
 	w.startRound(added)
 }
@@ -125,7 +165,7 @@ func (w *roundWindow) resumeRound(round *pendingRound) {
 
 func (w *roundWindow) removeOldest() *pendingRound {
 	oldest := w.pending[0]
-	w.pending[0], w.pending, w.size = nil, w.pending[1:], min(w.size+1, workingRoundCount)
+	w.pending[0], w.pending, w.size = nil, w.pending[1:], min(w.size+1, backlogRoundCount)
 	w.running = slices.DeleteFunc(w.running, func(round *pendingRound) bool { return round == oldest })
 	return oldest
 }
@@ -142,9 +182,10 @@ func divideAllowances(pending []*pendingRound, keptBytes uint64) {
 		}
 		// A round gets only a little more than it has, so that the growth of earlier ones does not wake it.
 		size := round.byteCount.Load()
-		neededBytes := (size/maxReplayBytes + 2) * maxReplayBytes
+		neededBytes := (size/allowanceStep + 2) * allowanceStep
 		// Decoding the points of a large round takes longer than workingRoundCount short periods.
-		mayDeriveKeys := (index+1 < workingRoundCount || size >= maxWorkingBytes) && usedBytes < maxWorkingBytes
+		mayDeriveKeys := (index+1 < workingRoundCount || size >= maxWorkingBytes) && usedBytes < maxWorkingBytes ||
+			round.isLate && index+1 < backlogRoundCount && usedBytes < maxBacklogBytes
 		round.setAllowance(allowance{min(budget-min(usedBytes, budget), neededBytes), mayDeriveKeys, round.maySuspend})
 		if !round.isSuspended || mayDeriveKeys {
 			usedBytes += size

@@ -36,7 +36,7 @@ func TestLiveStreamFillsItsWindowAlthoughEachTickFindsTheOldestKeySet(t *testing
 			if yieldedCount++; yieldedCount == 5 {
 				synctest.Wait()
 				// The window has just lost the yielded round.
-				require.EqualValues(t, maxWatchedRoundCount-1, int(startedCount.Load())-yieldedCount)
+				require.EqualValues(t, workingRoundCount+farRoundsPerGateway*len(genesis.Roster.Gateways)-1, int(startedCount.Load())-yieldedCount)
 				break
 			}
 		}
@@ -51,7 +51,7 @@ func TestALongOutageHasBoundedMemoryAndRequests(t *testing.T) {
 		keypersReturnAt := time.Now().Add(10 * time.Minute)
 		var runningCount, suspendedCount, keptCount atomic.Int64
 		openPendingRound := func(ctx context.Context, round network.Round, pending *pendingRound) {
-			assert.LessOrEqual(t, runningCount.Add(1), int64(2*maxWatchedRoundCount))
+			assert.LessOrEqual(t, runningCount.Add(1), int64(2*backlogRoundCount))
 			defer runningCount.Add(-1)
 			if pending.prepared != nil && pending.prepared.ranges != nil {
 				keptCount.Add(1)
@@ -78,6 +78,6 @@ func TestALongOutageHasBoundedMemoryAndRequests(t *testing.T) {
 			}
 		}
 		require.EqualValues(t, maxKeptBytes/(byteCount+bidCount*keptBytesPerBid), keptCount.Load())
-		require.InDelta(t, maxPreparedBytes/(preparedBytesPerRound+bidCount*preparedBytesPerBid), suspendedCount.Load(), maxWatchedRoundCount)
+		require.InDelta(t, maxPreparedBytes/(preparedBytesPerRound+bidCount*preparedBytesPerBid), suspendedCount.Load(), backlogRoundCount)
 	})
 }

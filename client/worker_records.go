@@ -46,6 +46,7 @@ type workerRecord struct {
 	keyProfiles, fetchProfiles  profilePair
 	// servesValues is what a gateway's latest watch has said.
 	servesValues atomic.Bool
+	watchRetries sharedBackoff
 }
 
 // profilePair separates the measurements of replayed rounds, which queue behind others and would mislead the scheduling of live ones.
