@@ -19,7 +19,7 @@ func TestLaterRoundsShareAByteBudget(t *testing.T) {
 			round.isLive.Store(isLive)
 			pending = append(pending, round)
 		}
-		divideAllowances(pending, 0)
+		divideAllowances(pending)
 		for index, round := range pending {
 			fetched = append(fetched, min(round.allowance.Load().byteCount/mebibyte, sizes[index]))
 		}
@@ -43,9 +43,9 @@ func TestARoundLearnsAtOnceThatItsTurnIsNear(t *testing.T) {
 			return false
 		}
 	}
-	divideAllowances(pending, 0)
+	divideAllowances(pending)
 	require.False(t, isLastNear())
-	divideAllowances(pending[1:], 0)
+	divideAllowances(pending[1:])
 	require.True(t, isLastNear())
 }
 
@@ -70,7 +70,7 @@ func TestALargeRoundDecodesItsPointsLongBeforeItsTurn(t *testing.T) {
 	}
 	small, large := pending[len(pending)-2], pending[len(pending)-1]
 	large.byteCount.Store(maxWorkingBytes)
-	divideAllowances(pending, 0)
+	divideAllowances(pending)
 	require.False(t, small.allowance.Load().mayDeriveKeys)
 	require.True(t, large.allowance.Load().mayDeriveKeys)
 }

@@ -154,6 +154,7 @@ func (o *opening) sendEvent(ctx context.Context, handle func() error) {
 // run either calls deliver once and then waits for the release, or fails. lastError is what ended the preceding attempt.
 func (o *opening) run(parent context.Context, lastError error, deliver func(*EarlyRound)) error {
 	ctx, cancel := context.WithCancel(parent)
+	defer o.prepared.freeBids()
 	defer o.tasks.Wait()
 	defer cancel()
 	defer o.deriver.job.scheduler.LeaveSharedQueues()

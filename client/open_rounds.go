@@ -117,14 +117,15 @@ func streamRounds(ctx context.Context, genesis *network.Genesis, first network.R
 	return func(yield func(*EarlyRound, error) bool) {
 		var requests sync.WaitGroup
 		ctx, cancel := context.WithCancel(ctx)
-		defer requests.Wait()
-		defer cancel()
 		w := newRoundWindow(genesis, first, func(round network.Round, pending *pendingRound, finish func()) {
 			requests.Go(func() {
 				openPendingRound(ctx, round, pending)
 				finish()
 			})
 		})
+		defer w.freeBids()
+		defer requests.Wait()
+		defer cancel()
 		ticker := time.NewTicker(throttleInterval)
 		defer ticker.Stop()
 		for {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -16,14 +15,20 @@ var errSuspended = errors.New("the opening is suspended until its turn")
 // preparedRound is what OpenRounds keeps of a closed round during an outage, in place of its opening.
 //
 // It is only a cache. The next opening watches the round and compares its bids with the signed set like any other.
-// It takes ranges only if that set is still the same, and keys only for the same encapsulations.
+// It takes bids only if that set is still the same, and keys only for the same encapsulations.
 type preparedRound struct {
-	target    bid.Target
-	set       proof.BidSet
-	byteCount uint64
-	// ranges is nil if the sealed bids did not fit the memory budget.
-	ranges []bidRange
-	keys   *keypool.Preparation
+	set proof.BidSet
+	// bids is nil if they did not fit the memory budget. Whoever owns the round calls freeBids.
+	bids *keptBids
+	keys *keypool.Preparation
+}
+
+// freeBids accepts a nil receiver.
+func (r *preparedRound) freeBids() {
+	if r != nil && r.bids != nil {
+		r.bids.data.Free()
+		r.bids = nil
+	}
 }
 
 // canSuspend reports whether the opening has fetched all bids, and has never been allowed to do more.
@@ -46,28 +51,23 @@ func (o *opening) suspend(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	o.throttle.prepared = &preparedRound{target: o.target, set: o.bidSet.BidSet, ranges: o.fetcher.ranges, keys: keys}
-	for _, kept := range o.fetcher.ranges {
-		o.throttle.prepared.byteCount += uint64(cap(kept.data))
-	}
+	o.throttle.prepared = &preparedRound{set: o.bidSet.BidSet, bids: newKeptBids(o.fetcher.ranges), keys: keys}
 	return errSuspended
 }
 
 // resumeBids takes the kept sealed bids of a prepared round, and reports whether the fetcher may request any others.
 func (o *opening) resumeBids() bool {
-	if o.prepared == nil || o.prepared.ranges == nil {
+	if o.prepared == nil || o.prepared.bids == nil {
 		return true
 	}
 	if o.bidSet == nil {
 		return false
 	}
-	if o.prepared.target == o.target && o.prepared.set == o.bidSet.BidSet {
-		for _, kept := range o.prepared.ranges {
-			o.fetcher.addRange(len(o.table.bids), kept)
-		}
+	if o.prepared.set == o.bidSet.BidSet {
+		o.prepared.bids.readRanges(&o.target, func(kept bidRange) { o.fetcher.addRange(len(o.table.bids), kept) })
 		o.fetcher.requestedCount = uint64(len(o.table.bids))
 	}
-	o.prepared.ranges = nil
+	o.prepared.freeBids()
 	return true
 }
 

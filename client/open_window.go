@@ -28,15 +28,11 @@ const (
 
 	// An outage has begun once the oldest round has been overdue, and without a key, for outageDelay.
 	outageDelay = time.Second
-	// Suspended rounds keep their sealed bids up to maxKeptBytes, which is a part of maxPrefetchBytes.
-	// With Go's default garbage of as much again, that fits in 4 GiB.
-	maxKeptBytes = 3 << 29
-	// All else that they keep takes at most maxPreparedBytes. That is half an hour of 10 rounds and 10,000 bids a second.
+	// Besides their sealed bids, suspended rounds take at most maxPreparedBytes. That is half an hour of 10 rounds and 10,000 bids a second.
 	maxPreparedBytes = 256 << 20
-	// These are upper bounds on the memory of a preparedRound, and on that of a bid's hash, size and time in its ranges.
+	// These are upper bounds on the memory of a preparedRound.
 	preparedBytesPerRound = 4 << 10
 	preparedBytesPerBid   = 10
-	keptBytesPerBid       = 48
 )
 
 // roundWindow decides which rounds of OpenRounds run, and what each may do. One goroutine owns it.
@@ -59,8 +55,9 @@ type roundWindow struct {
 	oldestSince time.Time
 	// lastScheduled is the channel scheduled of the round before next.
 	lastScheduled chan struct{}
-	// The suspended rounds have suspendedBytes of sealed bids, and keep keptBytes of them.
-	suspendedBytes, keptBytes, preparedBytes uint64
+	// largestBytes is the size of the largest round since none was suspended.
+	preparedBytes, largestBytes uint64
+	kept                        keptRounds
 }
 
 func newRoundWindow(genesis *network.Genesis, first network.Round, startOpening func(network.Round, *pendingRound, func())) *roundWindow {
@@ -104,7 +101,8 @@ func (w *roundWindow) updateRounds() {
 		round.maySuspend = isOutage && round.round <= dueRound
 		round.isLate = !isOutage && round.round <= overdueRound
 	}
-	divideAllowances(rounds, w.keptBytes)
+	w.evictBids()
+	divideAllowances(rounds)
 	for _, round := range rounds {
 		if round.isSuspended && round.isTurnNear() {
 			w.resumeRound(round)
@@ -138,29 +136,40 @@ func (w *roundWindow) startRound(started *pendingRound) {
 	})
 }
 
-// measurePrepared returns the memory of a suspended round's sealed bids, whether they are kept or not, and that of the rest.
-func (r *pendingRound) measurePrepared() (sealedBytes, preparedBytes uint64) {
-	return r.prepared.byteCount + r.prepared.set.BidCount*keptBytesPerBid, preparedBytesPerRound + r.prepared.set.BidCount*preparedBytesPerBid
+func (r *preparedRound) estimateMemory() uint64 {
+	return preparedBytesPerRound + r.set.BidCount*preparedBytesPerBid
 }
 
-// addSuspended keeps no sealed bids behind a round that has dropped its own, which leaves that one the memory to fetch them again.
 func (w *roundWindow) addSuspended(round *pendingRound) {
-	sealedBytes, preparedBytes := round.measurePrepared()
-	round.isSuspended, w.suspendedBytes, w.preparedBytes = true, w.suspendedBytes+sealedBytes, w.preparedBytes+preparedBytes
-	if w.suspendedBytes > maxKeptBytes {
-		round.prepared.ranges = nil
-	} else if round.prepared.ranges != nil {
-		w.keptBytes += sealedBytes
-	}
+	round.isSuspended, w.preparedBytes = true, w.preparedBytes+round.prepared.estimateMemory()
+	w.largestBytes = max(w.largestBytes, round.byteCount.Load())
+	w.kept.addRound(round.prepared)
 }
 
 func (w *roundWindow) resumeRound(round *pendingRound) {
-	sealedBytes, preparedBytes := round.measurePrepared()
 	round.isSuspended, round.isResumed = false, true
-	if w.suspendedBytes, w.preparedBytes = w.suspendedBytes-sealedBytes, w.preparedBytes-preparedBytes; round.prepared.ranges != nil {
-		w.keptBytes -= sealedBytes
+	if w.preparedBytes -= round.prepared.estimateMemory(); w.preparedBytes == 0 {
+		w.largestBytes = 0
 	}
+	w.kept.removeRound(round.prepared)
 	w.startRound(round)
+}
+
+// evictBids leaves the heap room for the running rounds, and for opening the largest suspended one, each with as much garbage.
+func (w *roundWindow) evictBids() {
+	var runningBytes uint64
+	for _, round := range w.running {
+		runningBytes += round.byteCount.Load()
+	}
+	heapBytes := 2 * (max(runningBytes, w.largestBytes, maxReplayBytes) - maxReplayBytes)
+	w.kept.evictRounds(maxKeptBytes - min(heapBytes, maxKeptBytes))
+}
+
+// freeBids follows the end of all goroutines.
+func (w *roundWindow) freeBids() {
+	for _, round := range w.pending {
+		round.prepared.freeBids()
+	}
 }
 
 func (w *roundWindow) removeOldest() *pendingRound {
@@ -170,15 +179,15 @@ func (w *roundWindow) removeOldest() *pendingRound {
 	return oldest
 }
 
-// divideAllowances lets the oldest round do anything, and gives the later ones the budget in order. Suspended rounds hold keptBytes of it.
-func divideAllowances(pending []*pendingRound, keptBytes uint64) {
+// divideAllowances lets the oldest round do anything, and gives the later ones the budget in order.
+func divideAllowances(pending []*pendingRound) {
 	pending[0].setAllowance(unlimited)
 	var usedBytes uint64
 	for index, round := range pending[1:] {
 		budget := uint64(maxReplayBytes)
 		if round.isLive.Load() || round.maySuspend || round.isResumed {
 			// A large oldest round takes up to half of the budget, which bounds the total at 3 GiB.
-			budget = maxPrefetchBytes - min(min(pending[0].byteCount.Load(), maxPrefetchBytes/2)+keptBytes, maxPrefetchBytes)
+			budget = maxPrefetchBytes - min(pending[0].byteCount.Load(), maxPrefetchBytes/2)
 		}
 		// A round gets only a little more than it has, so that the growth of earlier ones does not wake it.
 		size := round.byteCount.Load()

@@ -49,18 +49,20 @@ func TestALongOutageHasBoundedMemoryAndRequests(t *testing.T) {
 		const bidCount, byteCount = 10_000, 5 << 20
 		genesis := networktest.New(t, networktest.Options{Period: throttleInterval, GenesisTime: time.Now()}).Genesis
 		keypersReturnAt := time.Now().Add(10 * time.Minute)
-		var runningCount, suspendedCount, keptCount atomic.Int64
+		var runningCount, suspendedCount atomic.Int64
+		var keptCounts [7]atomic.Int64
 		openPendingRound := func(ctx context.Context, round network.Round, pending *pendingRound) {
 			assert.LessOrEqual(t, runningCount.Add(1), int64(2*backlogRoundCount))
 			defer runningCount.Add(-1)
-			if pending.prepared != nil && pending.prepared.ranges != nil {
-				keptCount.Add(1)
+			if pending.prepared != nil && pending.prepared.bids != nil {
+				keptCounts[round/1000].Add(1)
 			}
 			pending.prepared = nil
+			wakeup.Sleep(ctx, time.Until(genesis.GetTriggerTime(round)))
 			pending.byteCount.Store(byteCount)
 			for time.Now().Before(keypersReturnAt) && ctx.Err() == nil {
 				if allowed := pending.allowance.Load(); allowed.maySuspend && allowed.byteCount >= byteCount && !pending.isTurnNear() {
-					pending.prepared = &preparedRound{set: proof.BidSet{BidCount: bidCount}, byteCount: byteCount, ranges: []bidRange{{}}}
+					pending.prepared = &preparedRound{set: proof.BidSet{Round: round, BidCount: bidCount}, bids: &keptBids{byteCount: byteCount}}
 					suspendedCount.Add(1)
 					return
 				}
@@ -77,7 +79,9 @@ func TestALongOutageHasBoundedMemoryAndRequests(t *testing.T) {
 				break
 			}
 		}
-		require.EqualValues(t, maxKeptBytes/(byteCount+bidCount*keptBytesPerBid), keptCount.Load())
+		require.LessOrEqual(t, (keptCounts[0].Load()+keptCounts[1].Load()+keptCounts[2].Load())*byteCount, int64(maxKeptBytes))
+		require.Greater(t, keptCounts[1].Load()*byteCount, int64(maxKeptBytes/5))
+		require.InEpsilon(t, keptCounts[0].Load(), keptCounts[1].Load(), 0.05, "the kept rounds are spread evenly")
 		require.InDelta(t, maxPreparedBytes/(preparedBytesPerRound+bidCount*preparedBytesPerBid), suspendedCount.Load(), backlogRoundCount)
 	})
 }
