@@ -50,6 +50,9 @@ type Check struct {
 	start    sync.Once
 	digits   []digit
 	products products
+	// runs holds the fold of each shard, and foldedCounts their number in each test.
+	runs         []run
+	foldedCounts [maxTestCount]atomic.Int32
 	// results holds the product of each test that has passed.
 	results []*bls12381.GT
 }
@@ -86,13 +89,14 @@ func (c *Check) computeSum() bls12381.G1Affine {
 	return c.summer.ComputeSum()
 }
 
-// Start returns the number of tests. Its first call chooses the fastest for valueCount values, and any choice is sound.
-func (c *Check) Start(valueCount int) (testCount int) {
+// Start returns the number of shards of all tests. Its first call chooses the fastest tests for valueCount values, and any choice is sound.
+func (c *Check) Start(valueCount int) (shardCount int) {
 	c.start.Do(func() {
 		c.digits = splitWeight(chooseTestCount(valueCount))
 		c.products, c.results = newProducts(c.digits), make([]*bls12381.GT, len(c.digits))
+		c.runs = make([]run, len(c.digits)*c.digits[0].getShardCount())
 	})
-	return len(c.digits)
+	return len(c.runs)
 }
 
 // Allocate is Start for at least LargeValueCount values, and also maps the 14 MB of their buckets, which AddValues otherwise does.
@@ -112,11 +116,18 @@ func (c *Check) PairSum(key *pairing.Fixed) {
 	c.expected = new(key.PairReference(new(c.computeSum())))
 }
 
-// RunTest tests whether the product of the values under one digit of their weights is in GT. It may be called once for each test.
-func (c *Check) RunTest(test int) {
-	byDigit, bySign := c.products.computeProducts(test)
-	product := divideByConjugate(&byDigit)
-	if product.IsInSubGroup() && (c.digits[test].width <= maxPlainWidth || divideByConjugate(&bySign).IsInSubGroup()) {
+// RunTest folds one shard, and may be called once for each. After the last shard of
+// a test, it tests whether the product of the values under that digit of their weights is in GT.
+func (c *Check) RunTest(shard int) {
+	shardCount := c.digits[0].getShardCount()
+	test := shard / shardCount
+	if c.runs[shard] = c.products.foldShard(shard); int(c.foldedCounts[test].Add(1)) < shardCount {
+		return
+	}
+	d := c.digits[test]
+	all := joinRuns(c.runs[test*shardCount:][:shardCount], d.getShardSize())
+	product := divideByConjugate(all.computeWeightedProduct())
+	if product.IsInSubGroup() && (d.width <= maxPlainWidth || divideByConjugate(&all.total).IsInSubGroup()) {
 		c.results[test] = product
 	}
 }

@@ -45,8 +45,11 @@ func (f *fixture) addValues(check *Check, terms []Term, encoded []byte) {
 
 func (f *fixture) listFailedTests(check *Check) (failedTests []int) {
 	check.PairSum(f.key)
-	for test := range check.digits {
-		if check.RunTest(test); check.results[test] == nil {
+	for shard := range check.Start(0) {
+		check.RunTest(shard)
+	}
+	for test, result := range check.results {
+		if result == nil {
 			failedTests = append(failedTests, test)
 		}
 	}
@@ -168,24 +171,24 @@ func TestCorrectValuesPass(t *testing.T) {
 	}
 }
 
-func TestValuesWaitInAQueueWhileATestIsLocked(t *testing.T) {
+func TestValuesWaitInAQueueWhileAShardIsLocked(t *testing.T) {
 	f, check := newFixture(maxQueueLength+1), New()
 	check.Start(0)
 	products := newReferenceArithmetic().newProducts(check.digits).(*bucketProducts[bls12381.GT, bls12381.GT])
 	check.products = products
 	terms, encoded := check.AddPoints(f.points), pairing.CompressValues(nil, f.values)
 	addValue := func(i int) { f.addValues(check, terms[i:i+1], encoded[i*pairing.ValueSize:]) }
-	products.tests[1].mutex.Lock()
+	products.shards[1].mutex.Lock()
 	for i := range maxQueueLength {
 		addValue(i)
 	}
-	require.Len(t, products.tests[1].queue, maxQueueLength)
+	require.Len(t, products.shards[1].queue, maxQueueLength)
 	var overflow sync.WaitGroup
-	products.tests[2].mutex.Lock() // The last value stays in this queue until RunTest.
+	products.shards[2].mutex.Lock() // The last value stays in this queue until RunTest.
 	overflow.Go(func() { addValue(maxQueueLength) })
-	products.tests[1].mutex.Unlock()
+	products.shards[1].mutex.Unlock()
 	overflow.Wait()
-	products.tests[2].mutex.Unlock()
+	products.shards[2].mutex.Unlock()
 	check.Allocate()
 	require.Empty(t, f.listFailedTests(check))
 	require.True(t, check.HasPassed())
@@ -211,8 +214,8 @@ func TestProductsEqualThoseOfTheDecompressedValues(t *testing.T) {
 				require.NoError(t, value.SetBytes(values[i][:]))
 				expected.Mul(expected, value.Exp(value, getValue(d, term.weights)))
 			}
-			product, _ := check.products.computeProducts(test)
-			require.Equal(t, expected, divideByConjugate(&product), "%s: test %d", name, test)
+			product := new(check.products.foldShard(test)).computeWeightedProduct()
+			require.Equal(t, expected, divideByConjugate(product), "%s: test %d", name, test)
 		}
 	})
 }

@@ -21,7 +21,7 @@ import (
 const (
 	// laneCount multiplications run at once, and must be independent.
 	laneCount = pairing.BatchSize
-	// maxQueueLength buffers take 6 MB, and last eight threads for about 5 ms while the holder of a test's mutex is preempted.
+	// maxQueueLength buffers take 6 MB, and last eight threads for about 5 ms while the holder of a shard's mutex is preempted.
 	maxQueueLength = 128
 )
 
@@ -31,8 +31,38 @@ type products interface {
 	allocate()
 	// addValues is Check.AddValues, and returns the number of refused encodings.
 	addValues(terms []Term, encoded []byte, values []kernel.Value) (refusedCount int)
-	// computeProducts releases the buckets of test. Its results stand for the products under the digits and under their signs.
-	computeProducts(test int) (byDigit, bySign bls12381.GT)
+	// foldShard releases the buckets of a shard. Those of one test are numbered consecutively.
+	foldShard(index int) run
+}
+
+// run stands for consecutive buckets. total is their product, and byOffset the product of each to the power of its offset.
+type run struct{ total, byOffset bls12381.GT }
+
+// computeWeightedProduct returns the product of each bucket to the power 2·offset + 1.
+func (r *run) computeWeightedProduct() *bls12381.GT {
+	product := new(bls12381.GT).Square(&r.byOffset)
+	return product.Mul(product, &r.total)
+}
+
+// joinRuns returns the run of consecutive runs of length buckets each, which is a power of two.
+func joinRuns(runs []run, length int) (joined run) {
+	last := len(runs) - 1
+	if joined = runs[last]; last == 0 {
+		return joined
+	}
+	byIndex := joined.total
+	for i := last - 1; i >= 0; i-- {
+		joined.total.Mul(&joined.total, &runs[i].total)
+		joined.byOffset.Mul(&joined.byOffset, &runs[i].byOffset)
+		if i > 0 {
+			byIndex.Mul(&byIndex, &joined.total)
+		}
+	}
+	for power := 1; power < length; power *= 2 {
+		byIndex.Square(&byIndex)
+	}
+	joined.byOffset.Mul(&joined.byOffset, &byIndex)
+	return joined
 }
 
 // arithmetic multiplies elements of Fp12 in the form V, and has parameters in the form P. Its functions are those of kernel.Kernel.
@@ -49,7 +79,7 @@ type arithmetic[V, P any] struct {
 	tables [maxPlainWidth + 2]sync.Pool
 }
 
-// buffer holds the values of one call of addValues, until every test has taken them.
+// buffer holds the values of one call of addValues, until every shard has taken them.
 type buffer[P any] struct {
 	// factors has its own allocation, which aligns it to a cache line.
 	factors *[BatchSize][2]P
@@ -96,9 +126,11 @@ func newReferenceArithmetic() *arithmetic[bls12381.GT, bls12381.GT] {
 }
 
 func (a *arithmetic[V, P]) newProducts(digits []digit) products {
-	p := &bucketProducts[V, P]{a, make([]testState[V, P], len(digits))}
-	for test, d := range digits {
-		p.tests[test].digit, p.tests[test].queue = d, make(chan *buffer[P], maxQueueLength)
+	p := &bucketProducts[V, P]{a, make([]shard[V, P], len(digits)*digits[0].getShardCount())}
+	for i := range p.shards {
+		s, count := &p.shards[i], digits[0].getShardCount()
+		s.digit, s.queue = digits[i/count], make(chan *buffer[P], maxQueueLength)
+		s.firstBucket = i % count * s.digit.getShardSize()
 	}
 	return p
 }
@@ -110,49 +142,56 @@ func (a *arithmetic[V, P]) getBuffer() *buffer[P] {
 	return &buffer[P]{factors: new([BatchSize][2]P)}
 }
 
-// table holds the buckets of one test.
+// table holds the buckets of one shard.
 type table[V any] struct {
 	buckets []V
 	// A bucket that is not used stands for 1, whatever it holds.
 	isUsed []bool
 }
 
-// testState has one table for all threads. With one for each, the work after the last value would grow with their number.
-// A thread that finds mutex taken leaves its buffer in queue, for the next holder.
-type testState[V, P any] struct {
-	digit digit
-	queue chan *buffer[P]
+// shard is a range of the buckets of one test, for all threads. With buckets for each, the work after the
+// last value would grow with their number. A thread that finds mutex taken leaves its buffer in queue, for the next holder.
+type shard[V, P any] struct {
+	digit       digit
+	firstBucket int
+	queue       chan *buffer[P]
 
 	mutex sync.Mutex
 	table *table[V]
 	lanes [laneCount]kernel.Multiplication[V, P]
 }
 
-type bucketProducts[V, P any] struct {
-	*arithmetic[V, P]
-	tests []testState[V, P]
+// entry is a factor with the index of its bucket in a table.
+type entry[P any] struct {
+	bucket int
+	factor *P
 }
 
-// getTable requires the mutex of test.
-func (p *bucketProducts[V, P]) getTable(test *testState[V, P]) *table[V] {
-	if test.table == nil {
-		t, found := p.tables[test.digit.width].Get().(*table[V])
-		if count := test.digit.getBucketCount(); !found {
-			t = &table[V]{make([]V, count), make([]bool, count)}
+type bucketProducts[V, P any] struct {
+	*arithmetic[V, P]
+	shards []shard[V, P]
+}
+
+// getTable requires the mutex of s.
+func (p *bucketProducts[V, P]) getTable(s *shard[V, P]) *table[V] {
+	if s.table == nil {
+		t, found := p.tables[s.digit.width].Get().(*table[V])
+		if size := s.digit.getShardSize(); !found {
+			t = &table[V]{make([]V, size), make([]bool, size)}
 		}
 		clear(t.isUsed)
-		test.table = t
+		s.table = t
 	}
-	return test.table
+	return s.table
 }
 
 func (p *bucketProducts[V, P]) allocate() {
-	for i := range p.tests {
-		test := &p.tests[i]
-		if test.mutex.Lock(); test.table == nil {
-			clear(p.getTable(test).buckets)
+	for i := range p.shards {
+		s := &p.shards[i]
+		if s.mutex.Lock(); s.table == nil {
+			clear(p.getTable(s).buckets)
 		}
-		test.mutex.Unlock()
+		s.mutex.Unlock()
 	}
 }
 
@@ -172,73 +211,88 @@ func (p *bucketProducts[V, P]) addValues(terms []Term, encoded []byte, values []
 			b.indexes, b.weights[i] = append(b.indexes, i), terms[i].weights
 		}
 	}
-	b.referenceCount.Store(int32(len(p.tests)))
-	for i := range p.tests {
-		p.addBuffer(&p.tests[i], b)
+	b.referenceCount.Store(int32(len(p.shards)))
+	for i := range p.shards {
+		p.addBuffer(&p.shards[i], b)
 	}
 	return refusedCount
 }
 
-// addBuffer waits for the mutex of test only if its queue is full.
-func (p *bucketProducts[V, P]) addBuffer(test *testState[V, P], b *buffer[P]) {
-	if !test.mutex.TryLock() {
+// addBuffer waits for the mutex of s only if its queue is full.
+func (p *bucketProducts[V, P]) addBuffer(s *shard[V, P], b *buffer[P]) {
+	for isQueued := false; !isQueued; {
 		select {
-		case test.queue <- b:
-			return
+		case s.queue <- b:
+			isQueued = true
 		default:
-			test.mutex.Lock()
+			s.mutex.Lock()
+			p.drainQueue(s)
+			s.mutex.Unlock()
 		}
 	}
-	defer test.mutex.Unlock()
-	p.addToBuckets(test, b)
-	p.drainQueue(test)
-}
-
-// drainQueue requires the mutex of test.
-func (p *bucketProducts[V, P]) drainQueue(test *testState[V, P]) {
-	for range len(test.queue) {
-		p.addToBuckets(test, <-test.queue)
+	// A shard has only a part of each buffer's values, and needs about BatchSize to keep the lanes full.
+	if len(s.queue) >= s.digit.getShardCount() && s.mutex.TryLock() {
+		p.drainQueue(s)
+		s.mutex.Unlock()
 	}
 }
 
-// addToBuckets fills the lanes with the first pending values that have different buckets, until none is left.
-func (p *bucketProducts[V, P]) addToBuckets(test *testState[V, P], b *buffer[P]) {
-	t := p.getTable(test)
-	for pending := append(make([]int, 0, BatchSize), b.indexes...); len(pending) > 0; {
+// drainQueue requires the mutex of s.
+func (p *bucketProducts[V, P]) drainQueue(s *shard[V, P]) {
+	size := s.digit.getShardSize()
+	for remainingCount := len(s.queue); remainingCount > 0; {
+		buffers, entries := make([]*buffer[P], min(remainingCount, maxShardCount), maxShardCount), make([]entry[P], 0, maxShardCount*BatchSize)
+		for i := range buffers {
+			b := <-s.queue
+			for _, index := range b.indexes {
+				if j, isNegative := s.digit.getBucket(&b.weights[index]); j&-size == s.firstBucket {
+					entries = append(entries, entry[P]{j - s.firstBucket, &b.factors[index][isNegative]})
+				}
+			}
+			buffers[i] = b
+		}
+		p.addToBuckets(s, entries)
+		for _, b := range buffers {
+			if b.referenceCount.Add(-1) == 0 {
+				p.buffers.Put(b)
+			}
+		}
+		remainingCount -= len(buffers)
+	}
+}
+
+// addToBuckets fills the lanes with the first pending entries that have different buckets, until none is left.
+func (p *bucketProducts[V, P]) addToBuckets(s *shard[V, P], pending []entry[P]) {
+	for t := p.getTable(s); len(pending) > 0; {
 		takenBuckets, doneCount := make([]int, 0, laneCount), 0
 		for position := 0; position < len(pending) && len(takenBuckets) < laneCount; position++ {
-			index := pending[position]
-			j, isNegative := test.digit.getBucket(&b.weights[index])
-			switch factor := &b.factors[index][isNegative]; {
-			case !t.isUsed[j]:
-				t.isUsed[j] = true
-				p.setTorus(&t.buckets[j], factor)
-			case slices.Contains(takenBuckets, j):
+			switch e := pending[position]; {
+			case !t.isUsed[e.bucket]:
+				t.isUsed[e.bucket] = true
+				p.setTorus(&t.buckets[e.bucket], e.factor)
+			case slices.Contains(takenBuckets, e.bucket):
 				continue
 			default:
-				test.lanes[len(takenBuckets)] = kernel.Multiplication[V, P]{Product: &t.buckets[j], Factor: factor}
-				takenBuckets = append(takenBuckets, j)
+				s.lanes[len(takenBuckets)] = kernel.Multiplication[V, P]{Product: &t.buckets[e.bucket], Factor: e.factor}
+				takenBuckets = append(takenBuckets, e.bucket)
 			}
 			pending[position] = pending[doneCount]
 			doneCount++
 		}
-		p.multiplyTorus(test.lanes[:len(takenBuckets)])
+		p.multiplyTorus(s.lanes[:len(takenBuckets)])
 		pending = pending[doneCount:]
-	}
-	if b.referenceCount.Add(-1) == 0 {
-		p.buffers.Put(b)
 	}
 }
 
-func (p *bucketProducts[V, P]) computeProducts(index int) (byDigit, bySign bls12381.GT) {
-	test := &p.tests[index]
-	test.mutex.Lock()
-	defer test.mutex.Unlock()
-	p.drainQueue(test)
-	t, one := p.getTable(test), new(V)
-	test.table = nil
-	defer p.tables[test.digit.width].Put(t)
-	p.pack(one, bySign.SetOne())
+func (p *bucketProducts[V, P]) foldShard(index int) run {
+	s := &p.shards[index]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p.drainQueue(s)
+	t, one := p.getTable(s), new(V)
+	s.table = nil
+	defer p.tables[s.digit.width].Put(t)
+	p.pack(one, new(bls12381.GT).SetOne())
 	for j, isUsed := range t.isUsed {
 		if !isUsed {
 			t.buckets[j] = *one
@@ -250,26 +304,16 @@ func (p *bucketProducts[V, P]) computeProducts(index int) (byDigit, bySign bls12
 	for lastOffset := range 2 {
 		for offset := runLength - 2; offset >= lastOffset; offset-- {
 			for lane := range lanes {
-				run := t.buckets[lane*runLength:]
-				lanes[lane] = kernel.Multiplication[V, V]{Product: &run[offset], Factor: &run[offset+1]}
+				buckets := t.buckets[lane*runLength:]
+				lanes[lane] = kernel.Multiplication[V, V]{Product: &buckets[offset], Factor: &buckets[offset+1]}
 			}
 			p.multiply(lanes)
 		}
 	}
-	// The digit of a bucket is 2·(runLength·lane + offset) + 1.
-	var byLane, byOffset, value bls12381.GT
-	byLane.SetOne()
-	byOffset.SetOne()
-	for lane := laneCount - 1; lane >= 0; lane-- {
-		byLane.Mul(&byLane, &bySign)
-		p.unpack(&value, &t.buckets[lane*runLength])
-		bySign.Mul(&bySign, &value)
-		p.unpack(&value, &t.buckets[lane*runLength+1])
-		byOffset.Mul(&byOffset, &value)
+	runs := make([]run, laneCount)
+	for lane := range runs {
+		p.unpack(&runs[lane].total, &t.buckets[lane*runLength])
+		p.unpack(&runs[lane].byOffset, &t.buckets[lane*runLength+1])
 	}
-	for power := 1; power < runLength; power *= 2 {
-		byLane.Square(&byLane)
-	}
-	byDigit.Mul(&byLane, &byOffset).Square(&byDigit).Mul(&byDigit, &bySign)
-	return byDigit, bySign
+	return joinRuns(runs, runLength)
 }

@@ -15,6 +15,8 @@ const (
 	minTestCount, maxTestCount = 5, 8
 	// The values of a digit of up to maxPlainWidth bits differ modulo 4513. A wider one needs a test of its sign as well.
 	maxPlainWidth = 12
+	// maxShardCount lets 20 or 24 threads multiply at once, which is about their share of the work of 32.
+	maxShardCount = 4
 )
 
 // digit is a range of the bits of a weight. Their value n stands for the odd number 2n − (2^width − 1), so
@@ -22,7 +24,7 @@ const (
 type digit struct{ offset, width int }
 
 // chooseTestCount trades a multiplication for each value and test against two for each bucket, which
-// follow the last value. From each threshold on, the wider digits give an earlier verdict on eight busy threads.
+// follow the last value. From each threshold on, the wider digits give an earlier verdict on busy threads.
 func chooseTestCount(valueCount int) int {
 	switch {
 	case valueCount >= LargeValueCount:
@@ -45,6 +47,16 @@ func splitWeight(count int) []digit {
 }
 
 func (d digit) getBucketCount() int { return 1 << (d.width - 1) }
+
+// getShardCount is the same for all digits of a weight. The 128 buckets of a byte are too few to divide.
+func (d digit) getShardCount() int {
+	if d.width == 8 {
+		return 1
+	}
+	return maxShardCount
+}
+
+func (d digit) getShardSize() int { return d.getBucketCount() / d.getShardCount() }
 
 // getBucket returns j and the sign for which the digit of weights is ±(2j + 1). isNegative is 0 or 1.
 func (d digit) getBucket(weights *curve.Weights) (j, isNegative int) {
