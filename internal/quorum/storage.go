@@ -243,10 +243,10 @@ func (s *storage) run(ctx context.Context) error {
 	})
 	err := tasks.Wait()
 	s.writeSemaphore <- struct{}{} // It stays full, so that no later writeEntry opens the file again.
-	if err := errors.Join(cmp.Or(err, s.writeError), s.log.Close()); err != nil {
-		return err
+	if err = cmp.Or(err, s.writeError); err == nil {
+		err = s.log.Sync()
 	}
-	return s.log.Sync()
+	return errors.Join(err, s.log.Close())
 }
 
 // writeChanges requires writeSemaphore.

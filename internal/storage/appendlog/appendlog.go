@@ -1,7 +1,7 @@
 // Package appendlog stores records that are written at once and synced later. Its owner must accept them in any order and
 // more than once, and bounds the log by replacing all of them with a snapshot.
 //
-// A file is named NONCE.log and holds frames without padding:
+// A file is named NONCE.log and holds frames without padding, and then zeros:
 //
 //	"TUVA" | version (4) | synced size (8) | payload size (4) | payload | CRC-32C (4)
 //
@@ -18,6 +18,7 @@ package appendlog
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -33,6 +34,8 @@ const (
 	fileSuffix = ".log"
 	// rotationSize is by how much a file outgrows twice its snapshot. A busy market then causes one rotation in about two minutes.
 	rotationSize = 4 << 20
+	// extensionSize is the step in which zeros extend a file. The other appends then change no metadata, which an fsync would have to write too.
+	extensionSize = 16 << 10
 )
 
 // Visitor receives one payload, which it may keep. An error marks the frame as damaged.
@@ -51,6 +54,9 @@ type Log struct {
 	subdirectory string
 	// handle is nil, or the current file as Append has opened it. Opening a file costs more than writing a small record.
 	handle vfs.File
+	// syncHandle is nil, or the file with syncHandleName as Sync has opened it. Append may close handle during an fsync.
+	syncHandle     vfs.File
+	syncHandleName string
 
 	// mutex is never held during I/O.
 	mutex sync.Mutex
@@ -141,22 +147,28 @@ func (l *Log) Append(payloads [][]byte, listAll func() [][]byte) error {
 	for _, payload := range payloads {
 		data = append(data, frame{offset + len(data), syncedSize, payload}.encode(l.directory, file.name)...)
 	}
+	size := offset + len(data)
+	if paddedSize := getPaddedSize(size); paddedSize > getPaddedSize(offset) {
+		data = append(data, make([]byte, paddedSize-size)...)
+	}
 	if err := l.writeData(file.name, data, offset); err != nil {
 		return l.directory.RecordFailure(fmt.Errorf("write %s: %w", file.name, err))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.current, file.size = file, offset+len(data); isNew {
+	if l.current, file.size = file, size; isNew {
 		file.snapshotSize = file.size
 	}
 	return nil
 }
 
+func getPaddedSize(size int) int { return (size + extensionSize - 1) / extensionSize * extensionSize }
+
 // writeData opens a new file if offset is 0.
 func (l *Log) writeData(name string, data []byte, offset int) error {
 	err := l.directory.GetFailure()
 	if err == nil && offset == 0 {
-		err = l.Close()
+		err = closeHandle(&l.handle)
 	}
 	if err == nil && l.handle == nil {
 		l.handle, err = l.directory.FS.OpenReadWrite(l.directory.Join(name), vfs.WriteCategoryUnspecified)
@@ -167,13 +179,33 @@ func (l *Log) writeData(name string, data []byte, offset int) error {
 	return err
 }
 
-// Close releases the file of Append, and must not run beside it. It syncs nothing, and the log stays usable.
-func (l *Log) Close() (err error) {
-	if l.handle != nil {
-		err, l.handle = l.handle.Close(), nil
+func (l *Log) syncData(name string) error {
+	err := l.directory.GetFailure()
+	if err == nil && name != l.syncHandleName {
+		err = closeHandle(&l.syncHandle)
+	}
+	if err == nil && l.syncHandle == nil {
+		l.syncHandleName = name
+		l.syncHandle, err = l.directory.FS.OpenReadWrite(l.directory.Join(name), vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		err = l.syncHandle.SyncData()
+	}
+	if err != nil {
+		return l.directory.RecordFailure(fmt.Errorf("sync %s: %w", name, err))
+	}
+	return nil
+}
+
+func closeHandle(handle *vfs.File) (err error) {
+	if *handle != nil {
+		err, *handle = (*handle).Close(), nil
 	}
 	return err
 }
+
+// Close releases the files of Append and Sync, and must not run beside them. It syncs nothing, and the log stays usable.
+func (l *Log) Close() error { return errors.Join(closeHandle(&l.handle), closeHandle(&l.syncHandle)) }
 
 // HasReplacedFiles reports whether a Sync would free disk space.
 func (l *Log) HasReplacedFiles() bool {
@@ -199,7 +231,7 @@ func (l *Log) Sync() error {
 	}
 	before := *file
 	l.mutex.Unlock()
-	err := l.directory.ModifyFile(before.name, vfs.File.SyncData)
+	err := l.syncData(before.name)
 	if err == nil && before.syncedSize == 0 {
 		err = l.directory.SyncDirectory(l.subdirectory)
 	}
