@@ -48,6 +48,9 @@ func (a *applier) run() error {
 			last := entries[len(entries)-1]
 			a.witness.raiseApplied(membership.GetGeneration(a.applied.GetMembership()), raftlog.Position{Term: last.GetTerm(), Index: last.GetIndex()})
 			previousTerm := a.applied.GetTerm()
+			if last.GetTerm() == previousTerm { // ListTermStarts has the start of a new term only afterwards.
+				a.witness.applyStarted.Notify()
+			}
 			if a.applied, results, err = a.store.ApplyEntries(a.ctx, a.applied, entries); err == nil {
 				a.witness.termStarts.RecordApplied(membership.GetGeneration(a.applied.GetMembership()), previousTerm, entries)
 			}

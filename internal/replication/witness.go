@@ -8,6 +8,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -17,6 +18,7 @@ type witnessState struct {
 	fenceReached, confirmationDue chan struct{}
 	committed, applied            committedEntry
 	termStarts                    recovery.TermStarts
+	applyStarted                  wakeup.Broadcast
 
 	mutex sync.Mutex
 	// input has only its fields about the witness.
@@ -72,6 +74,9 @@ func (g *Group) GetCommitted() Checkpoint { return g.witness.committed.get() }
 
 // GetApplied is GetCommitted for View alone. A leader's response to a proposal may name an entry that contradicts this node's state.
 func (g *Group) GetApplied() Checkpoint { return g.witness.applied.get() }
+
+// WatchApplyStarts returns a channel that is closed once GetApplied has risen within its term, before those entries are applied.
+func (g *Group) WatchApplyStarts() <-chan struct{} { return g.witness.applyStarted.GetChannel() }
 
 // RequireWitness fences the replica until the first call of SetWitnessed. Call it before Run.
 // After a signal on fenceReached, the replica waits for a call of SetRecordedFence with the FenceTerm of GetCheckpoint.

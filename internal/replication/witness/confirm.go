@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -20,9 +21,11 @@ import (
 const (
 	// maxConfirmationCount bounds the confirmations in flight, and leaves half of a connection's calls to the reports.
 	maxConfirmationCount = 16
-	// confirmationSpacing separates a gateway's confirmations. Each costs most keypers a call and every registry node an fsync.
-	// It is below core.AppendInterval by the jitter of commits, so a busy leader confirms each append at once.
+	// confirmationSpacing is the least mean time between a gateway's confirmations. Each costs most keypers a call and every
+	// registry node an fsync. It does not exceed core.MinAppendInterval, so a busy leader confirms each append at once.
 	confirmationSpacing = 6 * time.Millisecond
+	// confirmationBurstCount absorbs the jitter of commits, and the second confirmation of a close, which follows its application.
+	confirmationBurstCount = 3
 )
 
 var errObsolete = errors.New("this gateway's data is from before a recovery")
@@ -138,11 +141,15 @@ func (c *Client) runConfirmations(ctx context.Context) error {
 	defer notices.Wait()
 	var calls errgroup.Group
 	calls.SetLimit(maxConfirmationCount)
+	limiter := rate.NewLimiter(rate.Every(confirmationSpacing), confirmationBurstCount)
 	for {
 		select {
 		case <-ctx.Done():
 			return calls.Wait()
 		case <-c.confirmationDue:
+		}
+		if delay := limiter.Reserve().Delay(); delay > 0 {
+			wakeup.Sleep(ctx, delay)
 		}
 		calls.Go(func() error {
 			sent := c.startConfirmation()
@@ -153,7 +160,6 @@ func (c *Client) runConfirmations(ctx context.Context) error {
 			_, sent.err = c.callMajority(ctx, transport.KindGeneration, &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true})
 			return nil
 		})
-		wakeup.Sleep(ctx, confirmationSpacing)
 	}
 }
 

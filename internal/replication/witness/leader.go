@@ -34,17 +34,18 @@ func (c *Client) confirmWhileLeader(ctx context.Context) {
 	var requestedRound network.Round
 	appended, progressed := c.log.WatchAppends(), c.log.WatchProgress()
 	// A proposer waits for the entry that was committed when it got its verdicts, which can be a later command of any kind.
-	// So the leader confirms every entry for a while after an append.
+	// So the leader confirms every entry for a while after an append. It does so while it applies the entry, which is committed.
 	for appendedAt, reservedAt := time.Now(), time.Now(); c.group.IsLeader(); {
 		if appendedAt.After(reservedAt) && time.Since(reservedAt) >= reportInterval {
 			reservedAt = time.Now()
 			c.reserveRoundsWithBids()
 		}
-		closedRound, applied := c.log.GetClosedRound(), c.group.GetApplied()
 		isBusy, pollInterval := time.Since(appendedAt) < noticeTimeout, reportInterval
+		var applyStarted <-chan struct{}
 		if isBusy {
-			pollInterval = reportSpacing
+			pollInterval, applyStarted = reportSpacing, c.group.WatchApplyStarts()
 		}
+		closedRound, applied := c.log.GetClosedRound(), c.group.GetApplied()
 		if closedRound != requestedRound || !isOneTerm(applied, requested) || isBusy && applied.Committed != requested.Committed {
 			requested, requestedRound = applied, closedRound
 			c.requestConfirmation(true)
@@ -56,6 +57,7 @@ func (c *Client) confirmWhileLeader(ctx context.Context) {
 			appended, appendedAt = c.log.WatchAppends(), time.Now()
 		case <-progressed:
 			progressed = c.log.WatchProgress()
+		case <-applyStarted:
 		case <-time.After(pollInterval):
 		}
 	}
