@@ -47,7 +47,9 @@ type replica struct {
 	route route
 	// appendIntervalEnd is nil unless the leader is collecting proposals.
 	appendIntervalEnd <-chan time.Time
-	cancelTransfers   map[network.Identity]context.CancelFunc
+	// nextProposal is nil unless the interval has lasted core.MinAppendInterval.
+	nextProposal    <-chan struct{}
+	cancelTransfers map[network.Identity]context.CancelFunc
 }
 
 // runReplica runs one replica and returns why it ended.
@@ -183,8 +185,13 @@ func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 			batch := drainQueue([]core.Envelope{envelope}, envelopes, maxEnvelopeCount)
 			r.startEvent().ReceiveEnvelopes(batch)
 		case <-r.appendIntervalEnd:
-			r.appendIntervalEnd = nil
-			r.startEvent().EndAppendInterval(drainQueue(nil, router.proposals, maxRequestCount))
+			if r.nextProposal == nil && len(router.proposals) > 0 {
+				r.nextProposal, r.appendIntervalEnd = router.proposalQueued.GetChannel(), time.After(core.AppendInterval-core.MinAppendInterval)
+			} else {
+				r.endAppendInterval()
+			}
+		case <-r.nextProposal:
+			r.endAppendInterval()
 		case proposal := <-proposals:
 			r.startEvent().Propose(drainQueue([]*core.Request{proposal}, proposals, maxRequestCount))
 		case read := <-router.reads:
@@ -192,6 +199,11 @@ func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 		}
 	}
 	return errShutdown
+}
+
+func (r *replica) endAppendInterval() {
+	r.appendIntervalEnd, r.nextProposal = nil, nil
+	r.startEvent().EndAppendInterval(drainQueue(nil, r.group.router.proposals, maxRequestCount))
 }
 
 // drainQueue extends batch, up to maxCount elements, with those that are queued now.
@@ -235,7 +247,7 @@ func (r *replica) handleOutput(output core.Output) error {
 		r.cancelTransfers[follower]()
 	}
 	if output.StartsAppendInterval {
-		r.appendIntervalEnd = time.After(core.AppendInterval)
+		r.appendIntervalEnd, r.nextProposal = time.After(core.MinAppendInterval), nil
 	}
 	if output.IsFenceReached {
 		wakeup.Signal(g.witness.fenceReached)

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -42,6 +43,7 @@ type router struct {
 
 	// The replica receives from proposals and reads, and ends each request with answerRequest.
 	proposals, reads            chan *core.Request
+	proposalQueued              wakeup.Broadcast
 	requestCount, proposalBytes atomic.Int64
 	// recentProposalBytes counts what this node has proposed since the last tick.
 	recentProposalBytes atomic.Uint64
@@ -199,11 +201,13 @@ func (r *router) submitRequest(ctx context.Context, pending *core.Request, onQue
 		r.answerRequest(pending, core.Response{Outcome: core.OutcomeOverloaded})
 		return <-pending.Response
 	}
-	queue := r.proposals
+	// Neither send blocks: the capacity is maxRequestCount.
 	if len(pending.Command) == 0 {
-		queue = r.reads
+		r.reads <- pending
+	} else {
+		r.proposals <- pending
+		r.proposalQueued.Notify()
 	}
-	queue <- pending // Never blocks: the capacity is maxRequestCount.
 	if onQueued != nil {
 		onQueued()
 	}

@@ -23,7 +23,7 @@ type Output struct {
 	// Each of Snapshots ends with FinishSnapshotTransfer, also after it has appeared in StaleSnapshots.
 	Snapshots      []SnapshotTransfer
 	StaleSnapshots []network.Identity
-	// StartsAppendInterval makes the caller collect proposals for AppendInterval, and pass them to EndAppendInterval.
+	// StartsAppendInterval makes the caller collect proposals for MinAppendInterval to AppendInterval, and pass them to EndAppendInterval.
 	StartsAppendInterval bool
 	// IsFenceReached and IsConfirmationDue ask the witness to record the result of GetCheckpoint.
 	IsFenceReached, IsConfirmationDue bool

@@ -12,8 +12,9 @@ import (
 
 const (
 	// AppendInterval is the most that pacing adds to a proposal, or to a follower's view of a commit.
-	// It exceeds the spacing of a gateway leader's confirmations, so a receipt waits for only one of the two.
-	AppendInterval = 8 * time.Millisecond
+	AppendInterval = 9 * time.Millisecond
+	// After MinAppendInterval the next proposal ends the interval, so that one does not wait at all. See journal/receipt-stages.md.
+	MinAppendInterval = 6 * time.Millisecond
 	// busyTimeout is how long pacing lasts after proposals have overlapped. Sequential proposals
 	// cannot share an append, so pacing would only slow them down.
 	busyTimeout = 20 * time.Millisecond
