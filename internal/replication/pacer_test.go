@@ -40,3 +40,28 @@ func TestOnlyConcurrentProposalsArePaced(t *testing.T) {
 		}
 	})
 }
+
+func TestAppendIntervalEndsWithTheArrivalOfAProposal(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		// Two of these gaps exceed core.MinAppendInterval, and one is below a round trip, so the proposals overlap.
+		const proposalCount, gap, delay = 40, 3700 * time.Microsecond, 2 * time.Millisecond
+		leader := c.waitHealthy()
+		c.network.mutex.Lock()
+		c.network.delay = delay
+		c.network.mutex.Unlock()
+		var proposals sync.WaitGroup
+		waits := make([]time.Duration, proposalCount)
+		for index := range proposalCount {
+			proposals.Go(func() {
+				start := time.Now()
+				c.propose(leader, 1)
+				waits[index] = time.Since(start) - 2*delay
+			})
+			<-time.After(gap)
+		}
+		proposals.Wait()
+		for index := 2; index < proposalCount; index += 2 {
+			require.Equal(c.t, []time.Duration{gap, 0}, waits[index:index+2], "proposal %d", index)
+		}
+	})
+}
