@@ -92,7 +92,7 @@ func (a *auditor) deriveKeys(ctx context.Context, opener *endpoint, batch proof.
 		points, encapsulations = append(points, sealed.Point[:]...), keypool.AppendEncapsulation(encapsulations, sealed.Trader, sealed.Point)
 	}
 	verifier, priority := a.exchange.keyPool.NewVerifier(batch.Target), keypool.NewPriority(batch.Target.Round, false, len(batch.Bids), time.Now())
-	verifier.AddEncapsulations(ctx, priority, encapsulations)
+	verifier.AddEncapsulations(ctx, priority, encapsulations, nil)
 	verifier.StartPairings(ctx, priority, batch.Opener)
 	requestContext, cancelRequest := context.WithTimeout(ctx, attemptTimeout)
 	defer cancelRequest()

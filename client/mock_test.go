@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -19,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
@@ -334,6 +336,13 @@ func (n *mockNode) GetSealedBids(ctx context.Context, request *connect.Request[t
 	for _, mock := range n.network.bids[first:][:request.Msg.GetCount()] {
 		answer.SealedBids = append(answer.SealedBids, mock.sealed.Bytes()...)
 		answer.Sizes = append(answer.Sizes, uint32(len(mock.sealed.Bytes())))
+	}
+	if request.Msg.GetWithYCoordinates() {
+		points := make([]bls12381.G1Affine, len(answer.Sizes))
+		pairing.DecompressPoints(convert.Map(n.network.bids[first:][:len(points)], func(mock mockBid) [48]byte { return mock.sealed.Point }), points)
+		for _, point := range points {
+			answer.YCoordinates = append(answer.YCoordinates, point.Y.Marshal()...)
+		}
 	}
 	return connect.NewResponse(applyFault(ctx, n.network, answer)), nil
 }

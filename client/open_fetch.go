@@ -9,6 +9,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/scheduler"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -39,6 +40,8 @@ type bidRange struct {
 	hashes []network.Hash
 	// times has no element or one for each bid. Its signature is verified only for an export.
 	times proof.SignedTimes
+	// coordinates is empty, or has an unverified y coordinate for each bid's point.
+	coordinates []byte
 }
 
 // fetcher fills an opening's table with the sealed bids that the gateways report.
@@ -89,19 +92,21 @@ func (f *fetcher) addParts(ctx context.Context, allowedBytes uint64) {
 			return
 		}
 		f.requestedCount += count
+		needsCoordinates := f.opening.table.needsCoordinates()
 		f.job.addPart(ctx, int(count*bidSize), func(ctx context.Context, worker int, _ uint32) (func(), error) {
 			gateway := f.opening.gateways[worker]
 			fetched, err := callWithDuplicates(ctx, f.opening, gateway, fetchDuplicates, func(ctx context.Context) (bidRange, error) {
-				return f.fetchRange(ctx, gateway, firstIndex, int(count))
+				return f.fetchRange(ctx, gateway, firstIndex, int(count), needsCoordinates)
 			})
 			return func() { f.addRange(int(firstIndex), fetched) }, err
 		})
 	}
 }
 
-func (f *fetcher) fetchRange(ctx context.Context, gateway *endpoint, firstIndex uint64, count int) (bidRange, error) {
+func (f *fetcher) fetchRange(ctx context.Context, gateway *endpoint, firstIndex uint64, count int, needsCoordinates bool) (bidRange, error) {
 	target := &f.opening.target
 	message := &tuvalov1.GetSealedBidsRequest{Auction: f.opening.scope.getAuctionName(), Round: uint64(target.Round), FirstIndex: firstIndex, Count: uint32(count)}
+	message.WithYCoordinates = needsCoordinates
 	request, err := newAuthorizedRequest(f.opening.exchange, gateway, message)
 	if err != nil {
 		return bidRange{}, err
@@ -113,6 +118,9 @@ func (f *fetcher) fetchRange(ctx context.Context, gateway *endpoint, firstIndex 
 	fetched, err := parseRange(target, response.Msg.GetSealedBids(), response.Msg.GetSizes())
 	if err == nil && len(fetched.sizes) != count {
 		err = fmt.Errorf("answer has %d sealed bids, expected %d", len(fetched.sizes), count)
+	}
+	if coordinates := response.Msg.GetYCoordinates(); len(coordinates) == count*keypool.CoordinateSize {
+		fetched.coordinates = coordinates
 	}
 	if times := response.Msg.GetReceiptTimes(); err == nil && times != nil {
 		if fetched.times, err = decodeAnswer((*convert.Reader).ReadSignedTimes, times); err == nil && len(times.GetReceivedAt()) != count {
@@ -154,6 +162,7 @@ func (f *fetcher) addRange(firstIndex int, fetched bidRange) {
 		delete(f.early, len(table.bids))
 		table.appendRange(next)
 		if !f.opening.throttle.isTurnNear() {
+			next.coordinates = nil
 			f.ranges = append(f.ranges, next)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 )
 
 func TestLaterRoundsShareAByteBudget(t *testing.T) {
@@ -73,4 +74,34 @@ func TestALargeRoundDecodesItsPointsLongBeforeItsTurn(t *testing.T) {
 	divideAllowances(pending)
 	require.False(t, small.allowance.Load().mayDeriveKeys)
 	require.True(t, large.allowance.Load().mayDeriveKeys)
+}
+
+// A misplaced coordinate would only cost time, so no test of outcomes notices it.
+func TestCoordinatesFollowTheKeySources(t *testing.T) {
+	table := newBidTable()
+	newCoordinates := func(markers ...byte) (coordinates []byte) {
+		for _, marker := range markers {
+			coordinates = append(coordinates, bytes.Repeat([]byte{marker}, keypool.CoordinateSize)...)
+		}
+		return coordinates
+	}
+	appendBids := func(coordinates []byte, markers ...byte) {
+		added := bidRange{coordinates: coordinates}
+		for _, marker := range markers {
+			added.data, added.sizes = append(added.data, bytes.Repeat([]byte{marker}, bid.MinSealedSize)...), append(added.sizes, uint32(bid.MinSealedSize))
+		}
+		table.appendRange(added)
+	}
+	appendBids(newCoordinates(1, 1, 2), 1, 1, 2)
+	appendBids(nil, 3)
+	appendBids(newCoordinates(2, 4), 2, 4)
+	require.Equal(t, newCoordinates(1), table.takeCoordinates(1))
+	appendBids(nil, 5, 6)
+	require.Equal(t, newCoordinates(2, 0, 4), table.takeCoordinates(5))
+	appendBids(newCoordinates(7), 7)
+	require.Equal(t, newCoordinates(0, 7), table.takeCoordinates(7))
+
+	require.True(t, table.needsCoordinates())
+	appendBids(nil, bytes.Repeat([]byte{7}, 64)...)
+	require.False(t, table.needsCoordinates())
 }

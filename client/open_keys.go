@@ -146,7 +146,7 @@ func (d *deriver) addFetchedBids(ctx context.Context, hasAllBids bool) {
 		count -= count % keypool.VerifyBatchSize
 	}
 	if count > d.addedCount {
-		d.verifier.AddEncapsulations(ctx, o.getPriority(), o.table.encodeEncapsulations(o.table.keySources[d.addedCount:count]))
+		d.verifier.AddEncapsulations(ctx, o.getPriority(), o.table.encodeEncapsulations(o.table.keySources[d.addedCount:count]), o.table.takeCoordinates(count))
 		d.addedCount = count
 	}
 	if o.isLive {

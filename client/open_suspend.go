@@ -41,7 +41,9 @@ func (o *opening) suspend(ctx context.Context) error {
 	if err := o.compareBidSet(o.table.buildTree()); err != nil {
 		return err
 	}
-	prepare := o.exchange.keyPool.PrepareVerifier
+	prepare := func(ctx context.Context, priority keypool.Priority, encapsulations []byte) (*keypool.Preparation, error) {
+		return o.exchange.keyPool.PrepareVerifier(ctx, priority, encapsulations, o.table.takeCoordinates(len(o.table.keySources)))
+	}
 	if len(o.table.keySources) <= maxBacklogLocalKeys {
 		prepare = o.exchange.keyPool.PrepareLocalRound
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
@@ -53,6 +54,9 @@ type bidTable struct {
 	heldBids
 	// keySources lists the indexes of the bids that are their own key source.
 	keySources []uint32
+	// coordinates has the y coordinates that the gateways have sent for consecutive key sources, from takenCount on.
+	coordinates []byte
+	takenCount  int
 	// hashes holds the hash of each bid. The first leafCount of them have been taken for tree.
 	hashes    []network.Hash
 	leafCount int
@@ -73,7 +77,7 @@ func (t *bidTable) appendRange(added bidRange) {
 	if len(added.times.ReceivedAt) > 0 {
 		t.times = append(t.times, proof.TimeRange{FirstIndex: uint64(len(t.bids)), SignedTimes: added.times})
 	}
-	for _, size := range added.sizes {
+	for offset, size := range added.sizes {
 		index := uint32(len(t.bids))
 		held.offset, held.size, held.keySource = held.offset+held.size, size, index
 		t.bids = append(t.bids, held)
@@ -81,10 +85,28 @@ func (t *bidTable) appendRange(added bidRange) {
 		hash := maphash.Comparable(t.seed, id)
 		if source, found := t.keySourcesByHash[hash]; found && t.getEncapsulation(source) == id {
 			t.bids[index].keySource = source
-		} else {
-			t.keySourcesByHash[hash], t.keySources = index, append(t.keySources, index)
+			continue
 		}
+		if len(added.coordinates) > 0 {
+			gap := (len(t.keySources)-t.takenCount)*keypool.CoordinateSize - len(t.coordinates)
+			t.coordinates = append(t.coordinates, make([]byte, gap)...)
+			t.coordinates = append(t.coordinates, added.coordinates[offset*keypool.CoordinateSize:][:keypool.CoordinateSize]...)
+		}
+		t.keySourcesByHash[hash], t.keySources = index, append(t.keySources, index)
 	}
+}
+
+// takeCoordinates returns those of the key sources from the previous call's end to before end, or of a prefix of them.
+func (t *bidTable) takeCoordinates(end int) (taken []byte) {
+	size := min((end-t.takenCount)*keypool.CoordinateSize, len(t.coordinates))
+	taken, t.coordinates, t.takenCount = t.coordinates[:size:size], slices.Clone(t.coordinates[size:]), end
+	return taken
+}
+
+// needsCoordinates reports whether enough bids have their own encapsulation to repay the bytes of everyone's y coordinate.
+func (t *bidTable) needsCoordinates() bool {
+	const maxBidsPerKeySource = 8
+	return len(t.bids) <= maxBidsPerKeySource*len(t.keySources)
 }
 
 // takeHashes returns the hashes that tree lacks, for the caller to add.

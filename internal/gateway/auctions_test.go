@@ -229,7 +229,12 @@ func TestPostponedAuctionOpensEverySetAtAGatewayThatLostItsDisk(t *testing.T) {
 		require.NotEqual(t, statusUndecided, summary.GetAnchorStatus())
 
 		sealedRequest := &tuvalov1.GetSealedBidsRequest{Auction: tender.Name, Round: uint64(sealed.Round), Count: 1}
-		require.Equal(t, sealed.Bytes(), requireValue(callWithToken(n.fixture, n.token, service.GetSealedBids, sealedRequest))(t).GetSealedBids())
+		require.Empty(t, requireValue(callWithToken(n.fixture, n.token, service.GetSealedBids, sealedRequest))(t).GetYCoordinates())
+		sealedRequest.WithYCoordinates = true
+		sealedAnswer := requireValue(callWithToken(n.fixture, n.token, service.GetSealedBids, sealedRequest))(t)
+		require.Equal(t, sealed.Bytes(), sealedAnswer.GetSealedBids())
+		points, _ := bid.DecodePoints([]*bid.Sealed{sealed})
+		require.Equal(t, points[0][len(sealed.Point):], sealedAnswer.GetYCoordinates())
 		valuesRequest, values := &tuvalov1.GetPairingValuesRequest{Auction: tender.Name, Round: uint64(sealed.Round), Indexes: []uint64{0}}, make([]bls12381.GT, 1)
 		pairing.DecompressValues(values, requireValue(callWithToken(n.fixture, n.token, service.GetPairingValues, valuesRequest))(t).GetValues())
 		require.Equal(t, fmt.Sprint("price ", index), string(requireValue(sealed.Decrypt(target.DeriveKey(&values[0], sealed.Trader, sealed.Point)))(t)))

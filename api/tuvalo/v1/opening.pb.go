@@ -198,6 +198,8 @@ type GetSealedBidsRequest struct {
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// 1 to 1,024.
 	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// Asks for `y_coordinates`.
+	WithYCoordinates bool `protobuf:"varint,4,opt,name=with_y_coordinates,json=withYCoordinates,proto3" json:"with_y_coordinates,omitempty"`
 	// As in GetBidRootRequest.
 	Auction       string `protobuf:"bytes,200,opt,name=auction,proto3" json:"auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -255,6 +257,13 @@ func (x *GetSealedBidsRequest) GetCount() uint32 {
 	return 0
 }
 
+func (x *GetSealedBidsRequest) GetWithYCoordinates() bool {
+	if x != nil {
+		return x.WithYCoordinates
+	}
+	return false
+}
+
 func (x *GetSealedBidsRequest) GetAuction() string {
 	if x != nil {
 		return x.Auction
@@ -268,6 +277,9 @@ type GetSealedBidsResponse struct {
 	SealedBids []byte `protobuf:"bytes,1,opt,name=sealed_bids,json=sealedBids,proto3" json:"sealed_bids,omitempty"`
 	// The size of each.
 	Sizes []uint32 `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// If requested, the y coordinate of each bid's point U as 48 big-endian bytes, or zeros. An older gateway sends none.
+	// They only save the caller a square root, and it must check them against the bids.
+	YCoordinates []byte `protobuf:"bytes,3,opt,name=y_coordinates,json=yCoordinates,proto3" json:"y_coordinates,omitempty"`
 	// Unset if none of the bids has a time.
 	ReceiptTimes *ReceiptTimes `protobuf:"bytes,150,opt,name=receipt_times,json=receiptTimes,proto3" json:"receipt_times,omitempty"`
 	// As in GetBidRootResponse.
@@ -316,6 +328,13 @@ func (x *GetSealedBidsResponse) GetSealedBids() []byte {
 func (x *GetSealedBidsResponse) GetSizes() []uint32 {
 	if x != nil {
 		return x.Sizes
+	}
+	return nil
+}
+
+func (x *GetSealedBidsResponse) GetYCoordinates() []byte {
+	if x != nil {
+		return x.YCoordinates
 	}
 	return nil
 }
@@ -1027,17 +1046,19 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\x04root\x18_ \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12)\n" +
 	"\x06anchor\x18` \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x122\n" +
 	"\x15serves_pairing_values\x18a \x01(\bR\x13servesPairingValues\x12*\n" +
-	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"~\n" +
+	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\xac\x01\n" +
 	"\x14GetSealedBidsRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\x12\x19\n" +
-	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\xb9\x01\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12,\n" +
+	"\x12with_y_coordinates\x18\x04 \x01(\bR\x10withYCoordinates\x12\x19\n" +
+	"\aauction\x18\xc8\x01 \x01(\tR\aauction\"\xde\x01\n" +
 	"\x15GetSealedBidsResponse\x12\x1f\n" +
 	"\vsealed_bids\x18\x01 \x01(\fR\n" +
 	"sealedBids\x12\x14\n" +
-	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12=\n" +
+	"\x05sizes\x18\x02 \x03(\rR\x05sizes\x12#\n" +
+	"\ry_coordinates\x18\x03 \x01(\fR\fyCoordinates\x12=\n" +
 	"\rreceipt_times\x18\x96\x01 \x01(\v2\x17.tuvalo.v1.ReceiptTimesR\freceiptTimes\x12*\n" +
 	"\x10auction_identity\x18\xc8\x01 \x01(\fR\x0fauctionIdentity\"\x8e\x01\n" +
 	"\fReceiptTimes\x12\x1f\n" +

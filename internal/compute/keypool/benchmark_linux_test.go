@@ -33,10 +33,15 @@ const distinctCount = 500
 
 func benchmarkVerifiedRound(b *testing.B, f *roundFixture, bidCount int) {
 	encapsulations, values := bytes.Repeat(f.encapsulations, bidCount/distinctCount), bytes.Repeat(f.values, bidCount/distinctCount)
+	var coordinates []byte
+	for _, point := range decodeEncapsulations(f.encapsulations, nil) {
+		coordinates = append(coordinates, point.Y.Marshal()...)
+	}
+	coordinates = bytes.Repeat(coordinates, bidCount/distinctCount)
 	var before, after, elapsed, tail time.Duration
 	for b.Loop() {
 		start, v := readCPUTime(b), f.pool.NewVerifier(f.target)
-		v.AddEncapsulations(b.Context(), livePriority, encapsulations)
+		v.AddEncapsulations(b.Context(), livePriority, encapsulations, coordinates)
 		require.NoError(b, f.pool.StartJob(b.Context(), Priority{}, 1, func(int) {}).Wait())
 		trigger, triggerTime := readCPUTime(b), time.Now()
 		v.StartPairings(b.Context(), livePriority, f.opener)

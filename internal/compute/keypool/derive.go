@@ -11,6 +11,8 @@ const (
 	traderSize = len(network.Identity{})
 	// PointSize is the size of a compressed point U.
 	PointSize = len(network.G1{})
+	// CoordinateSize is the size of its y coordinate.
+	CoordinateSize = PointSize
 	// EncapsulationSize is the size of a trader followed by such a point.
 	EncapsulationSize = traderSize + PointSize
 	// KeySize is the size of a bid key.

@@ -37,10 +37,11 @@ func newPreparation(encapsulations []byte, state *preparedState) *Preparation {
 }
 
 // PrepareVerifier does the work of AddEncapsulations, and keeps no points.
-func (p *Pool) PrepareVerifier(ctx context.Context, priority Priority, encapsulations []byte) (*Preparation, error) {
+func (p *Pool) PrepareVerifier(ctx context.Context, priority Priority, encapsulations, coordinates []byte) (*Preparation, error) {
 	state := &preparedState{check: batchcheck.New(), terms: make([]batchcheck.Term, len(encapsulations)/EncapsulationSize)}
 	err := p.RunRanges(ctx, priority.forDecoding(), len(state.terms), VerifyBatchSize, func(first, end int) {
-		copy(state.terms[first:], state.check.AddPoints(decodeEncapsulations(encapsulations[first*EncapsulationSize:end*EncapsulationSize])))
+		points := decodeEncapsulations(encapsulations[first*EncapsulationSize:end*EncapsulationSize], skipCoordinates(coordinates, first))
+		copy(state.terms[first:], state.check.AddPoints(points))
 	})
 	if err == nil {
 		err = p.StartJob(ctx, priority.forDecoding(), 1, func(int) { state.check.FinishPoints() }).Wait()
@@ -75,13 +76,17 @@ func (p *Pool) Resume(ctx context.Context, prepared *Preparation, target bid.Tar
 		blockTerms := terms[:len(chunk)/EncapsulationSize]
 		terms = terms[len(blockTerms):]
 		// Only the client's own pairings and a failed check need the points again.
-		getPoints := sync.OnceValue(func() []bls12381.G1Affine { return decodeEncapsulations(chunk) })
+		getPoints := sync.OnceValue(func() []bls12381.G1Affine { return decodeEncapsulations(chunk, nil) })
 		v.positions.addBlock(block{encapsulations: chunk, getPoints: getPoints, getTerms: func() []batchcheck.Term { return blockTerms }})
 	}
 	return v, nil
 }
 
 // decodeEncapsulations leaves the subgroup check to the batch check.
-func decodeEncapsulations(encapsulations []byte) []bls12381.G1Affine {
-	return pairing.DecompressConfirmed(listPoints(encapsulations, EncapsulationSize))
+func decodeEncapsulations(encapsulations, coordinates []byte) []bls12381.G1Affine {
+	return pairing.DecompressConfirmed(listPoints(encapsulations, EncapsulationSize), coordinates)
+}
+
+func skipCoordinates(coordinates []byte, count int) []byte {
+	return coordinates[min(count*CoordinateSize, len(coordinates)):]
 }

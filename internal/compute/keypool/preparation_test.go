@@ -10,7 +10,7 @@ import (
 )
 
 func (f *roundFixture) prepareVerifier() *Preparation {
-	prepared, err := f.pool.PrepareVerifier(f.Context(), livePriority, f.encapsulations)
+	prepared, err := f.pool.PrepareVerifier(f.Context(), livePriority, f.encapsulations, nil)
 	require.NoError(f, err)
 	return prepared
 }

@@ -71,14 +71,16 @@ func (p *Pool) newVerifier(target bid.Target, check *batchcheck.Check) *Verifier
 }
 
 // AddEncapsulations gives the next positions to concatenated encapsulations, which it retains, and queues their decoding.
-func (v *Verifier) AddEncapsulations(ctx context.Context, priority Priority, encapsulations []byte) {
+// coordinates has untrusted y coordinates for any number of the first points, which make that faster if they are correct.
+func (v *Verifier) AddEncapsulations(ctx context.Context, priority Priority, encapsulations, coordinates []byte) {
 	if count := v.positions.getCount(); count < batchcheck.LargeValueCount && count+len(encapsulations)/EncapsulationSize >= batchcheck.LargeValueCount {
 		v.pool.StartJob(ctx, priority.forDecoding(), 1, func(int) { v.check.Allocate() })
 	}
 	var added []block
 	for chunk := range slices.Chunk(encapsulations, VerifyBatchSize*EncapsulationSize) {
 		v.pendingCount.Add(1)
-		getPoints := sync.OnceValue(func() []bls12381.G1Affine { return decodeEncapsulations(chunk) })
+		chunkCoordinates := skipCoordinates(coordinates, len(added)*VerifyBatchSize)
+		getPoints := sync.OnceValue(func() []bls12381.G1Affine { return decodeEncapsulations(chunk, chunkCoordinates) })
 		added = append(added, block{encapsulations: chunk, getPoints: getPoints, getTerms: sync.OnceValue(func() []batchcheck.Term {
 			defer v.finishPendingStep()
 			return v.check.AddPoints(getPoints())

@@ -69,8 +69,8 @@ func (f *roundFixture) getValue(position int) []byte {
 
 func (f *roundFixture) newVerifier() *Verifier {
 	v, split := f.pool.NewVerifier(f.target), len(f.bids)/3*EncapsulationSize
-	v.AddEncapsulations(f.Context(), livePriority, f.encapsulations[:split])
-	v.AddEncapsulations(f.Context(), livePriority, f.encapsulations[split:])
+	v.AddEncapsulations(f.Context(), livePriority, f.encapsulations[:split], nil)
+	v.AddEncapsulations(f.Context(), livePriority, f.encapsulations[split:], nil)
 	return v
 }
 

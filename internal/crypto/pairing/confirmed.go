@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
 // An error of the kernel would cost a trader its bid. So results that can declare a bid invalid are confirmed by gnark-crypto.
@@ -16,10 +17,40 @@ func DecodeConfirmed(encoded [][48]byte) []bls12381.G1Affine {
 }
 
 // DecompressConfirmed is DecompressPoints, with the identity only for encodings that gnark-crypto refuses too.
-func DecompressConfirmed(encoded [][48]byte) []bls12381.G1Affine {
+//
+// coordinates has the claimed y of any number of the first points, big-endian. A correct one
+// saves the square root, and no other has an effect: a point is accepted only if it has its encoding.
+func DecompressConfirmed(encoded [][48]byte, coordinates []byte) []bls12381.G1Affine {
 	points := make([]bls12381.G1Affine, len(encoded))
-	DecompressPoints(encoded, points)
-	return confirmPoints(encoded, points)
+	var missingIndexes []int
+	var missing [][48]byte
+	for i := range points {
+		if len(coordinates) < (i+1)*fp.Bytes || !joinCoordinates(&points[i], &encoded[i], coordinates[i*fp.Bytes:][:fp.Bytes]) {
+			if missing == nil {
+				missingIndexes, missing = make([]int, 0, len(points)-i), make([][48]byte, 0, len(points)-i)
+			}
+			missingIndexes, missing = append(missingIndexes, i), append(missing, encoded[i])
+		}
+	}
+	decompressed := make([]bls12381.G1Affine, len(missing))
+	DecompressPoints(missing, decompressed)
+	for i, point := range confirmPoints(missing, decompressed) {
+		points[missingIndexes[i]] = point
+	}
+	return points
+}
+
+// joinCoordinates sets point to the x of encoded and to y, and reports whether that is the point of encoded.
+func joinCoordinates(point *bls12381.G1Affine, encoded *[48]byte, y []byte) bool {
+	const flagMask = 0xe0
+	x := *encoded
+	x[0] &^= flagMask
+	return point.X.SetBytesCanonical(x[:]) == nil && point.Y.SetBytesCanonical(y) == nil && hasEncoding(point, encoded)
+}
+
+// hasEncoding reports whether point is on the curve, is not the identity, and compresses to encoded. At most one point does.
+func hasEncoding(point *bls12381.G1Affine, encoded *[48]byte) bool {
+	return !point.IsInfinity() && point.IsOnCurve() && point.Bytes() == *encoded
 }
 
 // ListOutsideSubgroup returns the indexes of those of points, which must be on the curve, that are outside G1.
@@ -36,7 +67,7 @@ func ListOutsideSubgroup(points []bls12381.G1Affine) (indexes []int) {
 
 func confirmPoints(encoded [][48]byte, points []bls12381.G1Affine) []bls12381.G1Affine {
 	for i := range points {
-		if points[i].IsInfinity() || !points[i].IsOnCurve() || points[i].Bytes() != encoded[i] {
+		if !hasEncoding(&points[i], &encoded[i]) {
 			points[i], _ = decodeReference(&encoded[i])
 		}
 	}

@@ -93,13 +93,17 @@ func (s *openingService) GetSealedBids(ctx context.Context, request *connect.Req
 	if err := s.opener.WaitSealedBids(ctx, round, request.Msg.GetFirstIndex(), int(count)); err != nil {
 		return nil, convertError(err)
 	}
-	quota, owner, maxSize := s.responses.sealedBytes, s.responses.getOwner(ctx, round), int64(count)*int64(bid.MaxSealedSize)
+	quota, owner, maxSize := s.responses.sealedBytes, s.responses.getOwner(ctx, round), int64(count)*int64(bid.MaxSealedSize+keypool.CoordinateSize)
 	if err := quota.Acquire(ctx, owner, maxSize); err != nil {
 		return nil, convertError(fmt.Errorf("wait until this credential's earlier responses have been read: %w", err))
 	}
 	bodies, err := s.opener.ReadSealedBids(ctx, round, request.Msg.GetFirstIndex(), int(count))
 	sealedBids := slices.Concat(bidlog.ListSealedBids(bodies)...)
-	size := int64(len(sealedBids))
+	var coordinates []byte
+	if request.Msg.GetWithYCoordinates() {
+		coordinates = bidlog.ConcatYCoordinates(bodies)
+	}
+	size := int64(len(sealedBids) + len(coordinates))
 	quota.Release(owner, maxSize-size)
 	getCaller(ctx).releaseResponse = func() { quota.Release(owner, size) }
 	if err != nil {
@@ -111,7 +115,7 @@ func (s *openingService) GetSealedBids(ctx context.Context, request *connect.Req
 		return nil, convertError(err)
 	}
 	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{
-		SealedBids: sealedBids, Sizes: sizes, ReceiptTimes: times, AuctionIdentity: set.getIdentity(),
+		SealedBids: sealedBids, Sizes: sizes, YCoordinates: coordinates, ReceiptTimes: times, AuctionIdentity: set.getIdentity(),
 	}), nil
 }
 

@@ -106,6 +106,8 @@ type Body struct {
 	Sealed     []byte
 	Hash       network.Hash
 	ReceivedAt proof.ReceiptTime
+	// YCoordinate is that of U, or zeros in a round of the legacy format.
+	YCoordinate [coordinateSize]byte
 }
 
 // ListSealedBids returns the field Sealed of each of bodies.
@@ -117,6 +119,15 @@ func ListSealedBids(bodies []Body) [][]byte {
 	return sealedBids
 }
 
+// ConcatYCoordinates returns the field YCoordinate of each of bodies.
+func ConcatYCoordinates(bodies []Body) []byte {
+	coordinates := make([]byte, 0, len(bodies)*coordinateSize)
+	for i := range bodies {
+		coordinates = append(coordinates, bodies[i].YCoordinate[:]...)
+	}
+	return coordinates
+}
+
 // ReadBodies returns the bids of round at indexes, which must ascend.
 func (l *Log) ReadBodies(round network.Round, indexes []uint64) ([]Body, error) {
 	bodies := make([]Body, 0, len(indexes))
@@ -126,13 +137,14 @@ func (l *Log) ReadBodies(round network.Round, indexes []uint64) ([]Body, error) 
 			buffer = make([]byte, min(len(body)+(len(indexes)-len(bodies)-1)*minSealedSize, bodyBufferSize))
 		}
 		size := copy(buffer, body)
-		bodies, buffer = append(bodies, Body{buffer[:size:size], hash, receivedAt}), buffer[size:]
+		bodies, buffer = append(bodies, Body{Sealed: buffer[:size:size], Hash: hash, ReceivedAt: receivedAt}), buffer[size:]
 	}
 	err := l.readRound(round, func(legacy migrate.Round) error {
 		return legacy.ReadBodies(indexes, func(sealed []byte) { addBody(sealed, sha256.Sum256(sealed), 0) })
 	}, func(ctx context.Context, store *segment.Store) error {
 		return store.ReadBids(ctx, round, indexes, func(stored *segment.Bid) {
 			addBody(stored.Bytes(), stored.Hash, proof.NewReceiptTime(stored.ReceivedAt))
+			copy(bodies[len(bodies)-1].YCoordinate[:], stored.Coordinate)
 		})
 	})
 	return bodies, err

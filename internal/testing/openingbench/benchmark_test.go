@@ -121,6 +121,7 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 	m.bidIndexes = make(map[network.G1]uint64, len(points))
 	for index := range points {
 		m.bidIndexes[points[index].Bytes()] = uint64(index)
+		m.yCoordinates = append(m.yCoordinates, points[index].Y.Marshal()...)
 	}
 	// The bid keys depend on the genesis time, which is a whole second, so it has to allow for the sealing.
 	sealingDuration := time.Duration(load.roundCount) * (maxRoundSetupTime + time.Duration(load.bidCount/runtime.GOMAXPROCS(0))*maxSealingTime)

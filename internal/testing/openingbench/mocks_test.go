@@ -38,6 +38,8 @@ type mockNetwork struct {
 	rounds map[uint64]*mockRound
 	// bidIndexes is the same in every round.
 	bidIndexes map[network.G1]uint64
+	// yCoordinates has those of the points of every round.
+	yCoordinates []byte
 	// link is the client's. It limits sealed bids only after an outage, because the time before a key is compressed.
 	link *rate.Limiter
 }
@@ -144,10 +146,13 @@ func (w *mockWorker) GetSealedBids(ctx context.Context, request *connect.Request
 	w.servedBidCount.Add(int64(len(bids)))
 	sizes := convert.Map(bids, func(data []byte) uint32 { return uint32(len(data)) })
 	response := connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: slices.Concat(bids...), Sizes: sizes})
+	if request.Msg.GetWithYCoordinates() {
+		response.Msg.YCoordinates = w.network.yCoordinates[int(request.Msg.GetFirstIndex())*keypool.CoordinateSize:][:len(bids)*keypool.CoordinateSize]
+	}
 	if !w.network.isBacklog || time.Now().Before(w.network.getTriggerTime(1)) {
 		return response, nil
 	}
-	for packets := range slices.Chunk(response.Msg.SealedBids, 64<<10) {
+	for packets := range slices.Chunk(slices.Concat(response.Msg.SealedBids, response.Msg.YCoordinates), 64<<10) {
 		if err := w.network.link.WaitN(ctx, len(packets)); err != nil {
 			return nil, err
 		}
