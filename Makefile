@@ -201,7 +201,7 @@ test-fault-check: build-recorder
 .PHONY: test-next-go
 test-next-go:
 	GOTOOLCHAIN=go1.27.3 go build ./...
-	GOTOOLCHAIN=go1.27.3 go test ./internal/crypto/pairing/... ./internal/crypto/shortgcm ./bid
+	GOTOOLCHAIN=go1.27.3 go test ./internal/crypto/pairing/... ./bid
 
 # Upgrades running networks of formats 4 and 5, runs their clients against this one, and upgrades
 # stopped networks of formats 1 to 3, also with damaged data. Needs the git history.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/crypto/shortgcm"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -64,23 +63,12 @@ func (b Buffer) decryptInPlace(key Key) ([]byte, error) {
 	// GCM clears its destination if the tag is wrong, so it cannot write to b itself.
 	plaintext := plaintextBuffers.Get().(*[lengthSize + MaxPayloadSize]byte)
 	defer plaintextBuffers.Put(plaintext)
-	payload, err := b.decryptInto(plaintext[:], key)
+	payload, err := decryptInto(plaintext[:0], b, key)
 	if err != nil {
 		return nil, err
 	}
 	copy(b[headerSize:len(b)-tagSize-signatureSize], plaintext[:])
 	return b[headerSize+lengthSize:][:len(payload):len(payload)], nil
-}
-
-// decryptInto leaves the verdict that a bid is invalid to the standard library.
-func (b Buffer) decryptInto(destination []byte, key Key) ([]byte, error) {
-	header, sealed := b[:headerSize], b[headerSize:len(b)-signatureSize]
-	if shortgcm.TryOpen(destination, (*[shortgcm.KeySize]byte)(&key), (*[shortgcm.NonceSize]byte)(header[nonceOffset:]), sealed, header) {
-		if payload, err := removePadding(destination[:len(sealed)-tagSize]); err == nil {
-			return payload, nil
-		}
-	}
-	return decryptInto(destination[:0], b, key)
 }
 
 // Restore returns a copy of the encoding as it was before a successful Decrypt with key.

@@ -124,10 +124,6 @@ func decryptInto(destination, data []byte, key Key) ([]byte, error) {
 	if err != nil {
 		return nil, ErrInvalid
 	}
-	return removePadding(plaintext)
-}
-
-func removePadding(plaintext []byte) ([]byte, error) {
 	length, padded := int(binary.BigEndian.Uint16(plaintext)), plaintext[lengthSize:]
 	if getSizeClass(length) != len(padded) || !bytes.Equal(padded[length:], zeroPadding[length:len(padded)]) {
 		return nil, ErrInvalid

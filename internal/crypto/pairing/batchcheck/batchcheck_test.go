@@ -171,6 +171,25 @@ func TestCorrectValuesPass(t *testing.T) {
 	}
 }
 
+func TestConcurrentValuesPass(t *testing.T) {
+	f := newFixture(BatchSize)
+	encoded := pairing.CompressValues(nil, f.values)
+	for _, valueCount := range valueCounts {
+		check := newCheck(valueCount)
+		var tasks sync.WaitGroup
+		for range 4*maxShardCount + 1 {
+			tasks.Go(func() { f.addValues(check, check.AddPoints(f.points), encoded) })
+		}
+		tasks.Wait()
+		for shard := range check.Start(0) {
+			tasks.Go(func() { check.RunTest(shard) })
+		}
+		check.PairSum(f.key)
+		tasks.Wait()
+		require.True(t, check.HasPassed(), "%d values", valueCount)
+	}
+}
+
 func TestValuesWaitInAQueueWhileAShardIsLocked(t *testing.T) {
 	f, check := newFixture(maxQueueLength+1), New()
 	check.Start(0)
