@@ -92,7 +92,7 @@ func (f *fetcher) addParts(ctx context.Context, allowedBytes uint64) {
 			return
 		}
 		f.requestedCount += count
-		needsCoordinates := f.opening.table.needsCoordinates()
+		needsCoordinates := f.opening.prepared == nil && f.opening.table.needsCoordinates()
 		f.job.addPart(ctx, int(count*bidSize), func(ctx context.Context, worker int, _ uint32) (func(), error) {
 			gateway := f.opening.gateways[worker]
 			fetched, err := callWithDuplicates(ctx, f.opening, gateway, fetchDuplicates, func(ctx context.Context) (bidRange, error) {
