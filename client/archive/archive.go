@@ -41,6 +41,8 @@ type Options struct {
 	Identities []age.Identity
 	// IgnoresHead opens an archive whose head is lost, damaged, or names lost files. The chain must then have the rosters.
 	IgnoresHead bool
+	// IgnoresDamagedLastFile takes the last file's description from the head, if that has it. A writer can then continue.
+	IgnoresDamagedLastFile bool
 	// Through is the round that the archive must have reached for a Range without an End. The default is the one that was due
 	// the time of two files ago, and at least 10 minutes.
 	Through network.Round
@@ -63,6 +65,9 @@ type Archive struct {
 	lastHash network.Hash
 	// isEncrypted is set if the head or the last file is.
 	isEncrypted bool
+	// cursor is that of the last file, or nil if that has not been read. isLastDamaged is set if only the head has described that file.
+	cursor        *auctionCursor
+	isLastDamaged bool
 	// undecidedRound is that of the last file's manifest.
 	undecidedRound network.Round
 	// irregularEnd is that of the next file's manifest.
@@ -87,12 +92,12 @@ func Open(ctx context.Context, store Store, chain *network.Chain, options Option
 		hasHead := err == nil
 		if err = a.loadWithoutHead(ctx, options.IgnoresHead); errors.Is(err, ErrEmpty) && hasHead {
 			// Without a file, only the head says where the archive starts.
-			if err = a.loadHead(ctx, data); errors.Is(err, ErrTruncated) {
+			if err = a.loadHead(ctx, data, false); errors.Is(err, ErrTruncated) {
 				err = nil
 			}
 		}
 	case err == nil:
-		err = a.loadHead(ctx, data)
+		err = a.loadHead(ctx, data, options.IgnoresDamagedLastFile)
 	}
 	// The head may be behind, after a crash or beside a running writer.
 	for err == nil {
@@ -103,7 +108,7 @@ func Open(ctx context.Context, store Store, chain *network.Chain, options Option
 	return nil, err
 }
 
-func (a *Archive) loadHead(ctx context.Context, data []byte) error {
+func (a *Archive) loadHead(ctx context.Context, data []byte, ignoresDamage bool) error {
 	var stated head
 	line, err := parseLine(headDomain, data, &stated)
 	if err == nil {
@@ -135,6 +140,13 @@ func (a *Archive) loadHead(ctx context.Context, data []byte) error {
 		return fmt.Errorf("%w: %s counts %d files, but %w", ErrTruncated, headName, stated.FileCount, err)
 	} else if err == nil && a.lastHash != stated.LastFile {
 		return fmt.Errorf("file %s is not the one that %s names", a.last.GetName(), headName)
+	}
+	if next := stated.Continuation; next != nil && (err == nil || ignoresDamage && errors.Is(err, ErrDamaged)) {
+		if a.isLastDamaged = err != nil; a.isLastDamaged {
+			a.fileCount, a.lastHash, a.irregularEnd, a.undecidedRound = stated.FileCount, stated.LastFile, next.NextIrregularEnd, next.UndecidedRound
+			a.last = File{Sequence: stated.FileCount - 1, FirstRound: next.FirstRound, LastRound: next.LastRound}
+		}
+		a.cursor, err = &next.Cursor, nil
 	}
 	return err
 }
@@ -219,6 +231,19 @@ func (a *Archive) loadLastFile(ctx context.Context, sequence uint64) error {
 func (a *Archive) setLastFile(last *manifest, hash network.Hash) {
 	a.origin, a.fileCount, a.last, a.lastHash = last.origin, last.Sequence+1, last.File, hash
 	a.isEncrypted, a.irregularEnd, a.undecidedRound = a.isEncrypted || last.IsEncrypted, last.computeNextIrregularEnd(), last.UndecidedRound
+	a.cursor, a.isLastDamaged = nil, false
+}
+
+// loadCursor sets the cursor of an archive that has a file.
+func (a *Archive) loadCursor(ctx context.Context) error {
+	if a.cursor != nil || a.fileCount == 0 {
+		return nil
+	}
+	file, err := a.openFileWithCursor(ctx, a.fileCount-1)
+	if err == nil {
+		a.cursor = &file.cursor
+	}
+	return err
 }
 
 // GetRounds returns the first round of the archive, and the one after its last. They are equal while it has no file.

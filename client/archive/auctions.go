@@ -89,14 +89,10 @@ type auctionTracker struct {
 
 func newAuctionTracker(ctx context.Context, a *Archive, connection auctionSource) (*auctionTracker, error) {
 	t := &auctionTracker{connection: connection, startRound: a.origin.StartRound, tracked: map[uint64]*trackedAuction{}, undecidedRound: a.undecidedRound}
-	if a.fileCount == 0 {
-		return t, nil
+	if err := a.loadCursor(ctx); err != nil || a.cursor == nil {
+		return t, err
 	}
-	file, err := a.openFileWithCursor(ctx, a.fileCount-1)
-	if err != nil {
-		return nil, err
-	}
-	t.resumed = file.cursor
+	t.resumed = *a.cursor
 	// The first list supplies the names of the pending auctions.
 	if t.lastNumber = t.resumed.LastNumber; len(t.resumed.Pending) > 0 {
 		t.lastNumber = t.resumed.Pending[0] - 1

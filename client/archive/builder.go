@@ -86,6 +86,7 @@ func (b *fileBuilder) addEntry(added *entry) error {
 type encodedFile struct {
 	manifest
 	data, firstLine []byte
+	cursor          auctionCursor
 }
 
 // encodeFile ends the use of b, unless ctx ends while it reads the earlier summaries from a.
@@ -124,7 +125,7 @@ func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, options Writer
 	}
 	data := buffer.Bytes()[maxManifestSize-len(line):]
 	copy(data, line)
-	return &encodedFile{*stated, data, line}, nil
+	return &encodedFile{*stated, data, line, b.cursor}, nil
 }
 
 func (b *fileBuilder) writeBody(output io.Writer, recipients []age.Recipient) error {

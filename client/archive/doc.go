@@ -18,6 +18,8 @@
 //
 // A manifest also names the last earlier file with a mark, so that each reader finds the gaps of its range without reading every file.
 //
+// A lost file can get a substitute, which names the hash that the next file expects; see refill.go.
+//
 // Every block is found through a blockRef, which has its hash. So a query verifies what it reads against the signed manifest,
 // and reads little else. That shows what the exchange's archiver wrote. Verify also rebuilds each export from its entry
 // and the records, and audits it, which shows that the archiver wrote what the network's evidence says.

@@ -47,7 +47,7 @@ func (w *Writer) Flush(ctx context.Context) (err error) {
 	} else if err != nil {
 		return err
 	}
-	a.setLastFile(&file.manifest, hash)
+	a.appendFile(file, hash)
 	if w.encoded = nil; w.options.OnStored != nil {
 		w.options.OnStored(file.File)
 	}
@@ -74,7 +74,7 @@ func (w *Writer) storeFile(ctx context.Context, file *encodedFile, hash network.
 	err := w.checkLastFile(ctx)
 	if err == nil && a.chain.GetLatestRoster().Version > w.headVersion {
 		// A reader needs the rosters as soon as the file exists, to accept its signer.
-		err = w.writeHead(ctx, store.Replace, a.fileCount, a.lastHash)
+		err = w.writeHead(ctx, store.Replace, a)
 	}
 	if err == nil {
 		err = store.Create(ctx, file.GetName(), file.data)
@@ -90,7 +90,14 @@ func (w *Writer) storeFile(ctx context.Context, file *encodedFile, hash network.
 	} else if err := w.checkLastFile(ctx); err != nil {
 		return err
 	}
-	return w.writeHead(ctx, store.Replace, file.Sequence+1, hash)
+	extended := *a
+	extended.appendFile(file, hash)
+	return w.writeHead(ctx, store.Replace, &extended)
+}
+
+func (a *Archive) appendFile(file *encodedFile, hash network.Hash) {
+	a.setLastFile(&file.manifest, hash)
+	a.cursor = new(file.cursor) // A pointer into file would keep its data.
 }
 
 // withdrawFile removes a file that has reached the store just after that was set back, because the files before it could
@@ -157,9 +164,11 @@ type MissingFiles struct {
 	FirstSequence, LastSequence uint64
 	// Rounds has at least those of the files.
 	Rounds Range
+	// IsDamaged is set for a last file that exists, but cannot be opened.
+	IsDamaged bool
 }
 
-// GetMissingFiles returns what the store lacked when the writer was created. Their successors cannot be written again.
+// GetMissingFiles returns what the store lacked when the writer was created. See Archive.RefillFiles.
 func (w *Writer) GetMissingFiles() []MissingFiles { return w.missing }
 
 // findMissingFiles takes the result of listFiles. A neighbor that cannot be read only widens the rounds.
@@ -170,7 +179,7 @@ func (a *Archive) findMissingFiles(ctx context.Context, sequences []uint64) (mis
 	var expected uint64
 	for _, sequence := range sequences {
 		if sequence > expected && sequence < a.fileCount {
-			added := MissingFiles{expected, sequence - 1, Range{first, next}}
+			added := MissingFiles{expected, sequence - 1, Range{first, next}, false}
 			if expected > 0 {
 				if before, err := reader.openFile(ctx, expected-1); err == nil {
 					added.Rounds.First = before.LastRound + 1

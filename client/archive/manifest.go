@@ -81,6 +81,8 @@ type manifest struct {
 	File
 	// Previous is the SHA-256 of the previous file's first line, and zero in file 0.
 	Previous network.Hash `json:"previous"`
+	// Replaces is the Previous of the next file, if this one was written after the loss of the file with that hash.
+	Replaces network.Hash `json:"replaces,omitzero"`
 	// IrregularEnd is the sequence after that of the last earlier irregular file, or 0. Earlier versions have none.
 	IrregularEnd *uint64 `json:"irregular_end,omitempty"`
 	// LateAuctionCount auctions have opened before the round with which they are archived.
@@ -121,12 +123,23 @@ type head struct {
 	origin
 	FileCount uint64       `json:"file_count"`
 	LastFile  network.Hash `json:"last_file"`
+	// Continuation lets a writer start although the last file is damaged. Earlier versions have none.
+	Continuation *continuation `json:"continuation,omitempty"`
 	// IsEncrypted is set once a writer has had a recipient, even before its first file.
 	IsEncrypted bool `json:"encrypted,omitzero"`
 	// FileDuration is the writer's option, in nanoseconds.
 	FileDuration time.Duration `json:"file_duration,omitzero"`
 	// RosterChanges show the exchange's root keys to a reader that has only the network file.
 	RosterChanges []network.RosterChange `json:"roster_changes,omitempty"`
+}
+
+// continuation is what the next file needs of the last one, besides its hash.
+type continuation struct {
+	FirstRound       network.Round `json:"first_round"`
+	LastRound        network.Round `json:"last_round"`
+	NextIrregularEnd uint64        `json:"next_irregular_end"`
+	UndecidedRound   network.Round `json:"undecided_round,omitzero"`
+	Cursor           auctionCursor `json:"auction_cursor"`
 }
 
 // signedLine is a manifest or a head with the signature of the exchange's credential.

@@ -52,11 +52,8 @@ func computeSummaries[T any](ctx context.Context, a *Archive, sequence uint64, t
 		reads.SetLimit(readConcurrency)
 		for position := range fanOut - 1 {
 			reads.Go(func() error {
-				file, err := a.openFile(ctx, sequence-(fanOut-1-position)*span)
-				if err == nil {
-					children[position], err = readTable[uint64](file.getSummaries(), file.getSummaryRef(level-1))
-					annotateError(&err, file.Sequence)
-				}
+				var err error
+				children[position], err = a.readSummary(ctx, sequence-(fanOut-1-position)*span, level-1)
 				if err != nil && onUnreadable != nil && ctx.Err() == nil {
 					onUnreadable(err)
 					children[position], err = summary{unknownTag: 1}, nil
@@ -76,6 +73,15 @@ func computeSummaries[T any](ctx context.Context, a *Archive, sequence uint64, t
 		summaries = append(summaries, merged)
 	}
 	return summaries, nil
+}
+
+func (a *Archive) readSummary(ctx context.Context, sequence uint64, level int) (_ summary, err error) {
+	file, err := a.openFile(ctx, sequence)
+	if err != nil {
+		return nil, err
+	}
+	defer annotateError(&err, sequence)
+	return readTable[uint64](file.getSummaries(), file.getSummaryRef(level))
 }
 
 // matchSummaries compares all parts but those that stored leaves unknown.

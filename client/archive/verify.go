@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -38,8 +39,10 @@ type Report struct {
 	LastRound    network.Round `json:"last_round"`
 	BidCount     uint64        `json:"bid_count"`
 	AuctionCount uint64        `json:"auction_count"`
-	// LastFileHash covers that file and all before it.
+	// LastFileHash covers that file and all before it, except for substitutes that precede the checked files.
 	LastFileHash network.Hash `json:"last_file_hash"`
+	// Substitutes has the last sequence of each run of files that were lost and written again. Each changes LastFileHash.
+	Substitutes []uint64 `json:"substitutes,omitempty"`
 	// IncompleteRoundCount has the marked rounds, and one for each gap of the reason GapIncompleteAuction.
 	IncompleteRoundCount uint64 `json:"incomplete_round_count"`
 	// These two include the closing rounds of auctions, and are nil with SkipsBids. The network may have decided an undecided round later.
@@ -72,6 +75,7 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 	}
 	var counts anchorCounts
 	var locks []auctionLock
+	var substituteHashes []byte
 	err = pipeline.Run(ctx, verifyConcurrency, func(ctx context.Context, submit pipeline.SubmitFunc[*storedFile]) (err error) {
 		for sequence := first; sequence < end && err == nil; sequence++ {
 			err = submit(func() (*storedFile, error) { return a.verifyFile(ctx, sequence, options.SkipsBids, &counts) })
@@ -85,12 +89,19 @@ func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Rep
 			report.FirstRound = file.FirstRound
 		}
 		report.FileCount, report.LastRound, report.LastFileHash = report.FileCount+1, file.LastRound, file.hash
+		if file.Replaces != (network.Hash{}) {
+			report.Substitutes, substituteHashes = append(report.Substitutes, file.Sequence), append(substituteHashes, file.hash[:]...)
+		}
 		report.BidCount += file.BidCount
 		report.AuctionCount += file.AuctionCount
 		locks = append(locks, file.locks...)
 		report.IncompleteRoundCount += uint64(len(file.IncompleteRounds))
 		return nil
 	})
+	if len(substituteHashes) > 0 {
+		// No later file has a substitute's hash, so an archiver could otherwise replace an audited file unnoticed.
+		report.LastFileHash = digest.New("tuvalo/archive-substitutes/v1").AddFixed(report.LastFileHash[:]).AddVariable(substituteHashes).Sum()
+	}
 	if err == nil {
 		err = a.checkLocksOfRange(ctx, locks, report, end)
 	}
@@ -145,6 +156,9 @@ func (a *Archive) checkSuccessor(previous, file *storedFile, skipsBids bool) err
 	round, irregularEnd := a.origin.StartRound, uint64(0)
 	if previous != nil {
 		hash, round, irregularEnd = previous.hash, previous.LastRound+1, previous.computeNextIrregularEnd()
+		if previous.Replaces != (network.Hash{}) && previous.Replaces == file.Previous {
+			hash = previous.Replaces
+		}
 	}
 	switch {
 	case file.Previous != hash || file.FirstRound != round || file.LastRound < file.FirstRound:

@@ -84,7 +84,7 @@ func Create(ctx context.Context, store Store, first network.Round, options Write
 	if err != nil {
 		return nil, err
 	}
-	return w, w.writeHead(ctx, w.store.store.Create, 0, network.Hash{})
+	return w, w.writeHead(ctx, w.store.store.Create, &w.archive)
 }
 
 // NewWriter continues a, and brings its head up to date.
@@ -98,7 +98,13 @@ func (a *Archive) NewWriter(ctx context.Context, options WriterOptions) (*Writer
 		return nil, err
 	}
 	w.missing = w.archive.findMissingFiles(ctx, sequences)
-	return w, w.writeHead(ctx, w.store.Replace, a.fileCount, a.lastHash)
+	if a.isLastDamaged {
+		w.missing = append(w.missing, MissingFiles{a.last.Sequence, a.last.Sequence, Range{a.last.FirstRound, a.last.LastRound + 1}, true})
+	}
+	if err := w.archive.loadCursor(ctx); err != nil {
+		return nil, err
+	}
+	return w, w.writeHead(ctx, w.store.Replace, &w.archive)
 }
 
 // CheckWriterOptions returns the error with which NewWriter would refuse options. A standby calls it when it starts.
@@ -143,14 +149,19 @@ func (w *Writer) GetNextRound() network.Round {
 	return next
 }
 
-func (w *Writer) writeHead(ctx context.Context, write func(context.Context, string, []byte) error, fileCount uint64, lastHash network.Hash) error {
+// writeHead describes the files of described.
+func (w *Writer) writeHead(ctx context.Context, write func(context.Context, string, []byte) error, described *Archive) error {
 	signer, err := w.getSigner(0)
 	if err != nil {
 		return err
 	}
+	var next *continuation
+	if last := described.last; described.cursor != nil {
+		next = &continuation{last.FirstRound, last.LastRound, described.irregularEnd, described.undecidedRound, *described.cursor}
+	}
 	chain := w.archive.chain
 	line, err := signLine(headDomain, head{
-		origin: w.archive.origin, FileCount: fileCount, LastFile: lastHash, IsEncrypted: len(w.options.Recipients) > 0,
+		origin: w.archive.origin, FileCount: described.fileCount, LastFile: described.lastHash, Continuation: next, IsEncrypted: len(w.options.Recipients) > 0,
 		FileDuration: w.options.FileDuration, RosterChanges: chain.GetChangesAfter(0),
 	}, signer)
 	if err == nil {

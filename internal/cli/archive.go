@@ -209,6 +209,9 @@ func newArchiveVerifyCommand() *cobra.Command {
 		if len(report.Gaps) > 0 {
 			verdict = fmt.Sprintf("valid, but with %d gaps", len(report.Gaps))
 		}
+		if len(report.Substitutes) > 0 {
+			printNote(command, "the runs of files that end with %d were lost and written again, which has changed the hash", report.Substitutes)
+		}
 		err = printResult(command, report, "%s: %d files with %d bids and %d auctions in %s\n%d rounds may be incomplete, and %s\nthe signers are %q, and the last file's hash is %s",
 			verdict, report.FileCount, report.BidCount, report.AuctionCount, describeArchivedRounds(chain.Genesis, report.FirstRound, report.LastRound+1),
 			report.IncompleteRoundCount, audit, report.Signers, report.LastFileHash)

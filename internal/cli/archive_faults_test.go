@@ -10,11 +10,15 @@ import (
 	"testing"
 
 	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/client/archive"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // mountVolume points the link "mount" at directory, in one step.
@@ -75,7 +79,10 @@ func TestArchiverKeepsTheRoundsOfAMissingFileUntilTheyAreArchivedAgain(t *testin
 	}
 	c.requireOutput(run + " --count 3")
 	removeFile(1)
+	// Without the file before it, the archiver cannot tell where the missing one begins.
+	repairFile := flipArchiveBit(t, directory, 0)
 	c.requireOutput(run + " --count 1")
+	repairFile()
 	require.Contains(t, c.listConsumers(), "archive.refill")
 	removeFile(2)
 	removeFile(3)
@@ -83,6 +90,57 @@ func TestArchiverKeepsTheRoundsOfAMissingFileUntilTheyAreArchivedAgain(t *testin
 	c.requireOutput(run + " --count 3 --ignore-head")
 	require.NotContains(t, c.listConsumers(), "archive.refill")
 	require.Equal(t, 4, readNumber(t, c.requireOutput("archive verify --json"+store), "file_count"))
+}
+
+func flipArchiveBit(t *testing.T, directory string, sequence uint64) (undo func()) {
+	path := filepath.Join(directory, archive.File{Sequence: sequence}.GetName())
+	flipBit := func() { require.NoError(t, faultfs.FlipBit(vfs.Default, path, 500)) }
+	flipBit()
+	return flipBit
+}
+
+func TestArchiverWritesAMissingFileAgain(t *testing.T) {
+	t.Parallel()
+	c, ctx, directory := startServiceCluster(t, 0), devnettest.NewContext(t), t.TempDir()
+	connection, exchange := devnettest.Connect(t, c.Cluster)
+	require.NoError(t, exchange.PrepareAuctions(ctx))
+	closingRound, err := connection.FindRoundAfter(ctx, 110)
+	require.NoError(t, err)
+	created, err := exchange.CreateAuction(ctx, "bridge", client.AuctionOptions{ClosingRound: closingRound})
+	require.NoError(t, err)
+	sealed, err := created.Seal(ctx, c.TraderKey, []byte("for the bridge"))
+	require.NoError(t, err)
+	_, err = connection.Submit(ctx, sealed)
+	require.NoError(t, err)
+	store := " --store file://" + directory
+	run := "archive run --key service.key --json --file-duration 1ns" + store
+	c.requireOutput(fmt.Sprint(run, " --count 3 --from ", created.OpeningRound-1))
+	query := fmt.Sprint("archive query --json --trader ", network.GetIdentity(c.TraderKey), store)
+	expected := string(c.requireOutput(query))
+	require.Contains(t, expected, `"auction":"bridge"`)
+
+	// The substitute must not list an auction that its successor has not seen.
+	_, err = exchange.CreateAuction(ctx, "later", client.AuctionOptions{ClosingRound: closingRound + 5000})
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(directory, archive.File{Sequence: 1}.GetName())))
+	c.requireOutput(run + " --count 1")
+	require.Equal(t, expected, string(c.requireOutput(query)))
+	require.Contains(t, string(c.requireOutput("archive verify --json"+store)), `"substitutes":[1]`)
+	require.NotContains(t, c.listConsumers(), "archive.refill")
+}
+
+func TestArchiverStartsOnADamagedLastFile(t *testing.T) {
+	t.Parallel()
+	c, directory := startServiceCluster(t, 0), t.TempDir()
+	store := " --store file://" + directory
+	run := "archive run --key service.key --json --file-duration 1ns" + store
+	c.requireOutput(run + " --count 2")
+	repairFile := flipArchiveBit(t, directory, 1)
+	require.Equal(t, 2, readNumber(t, c.requireOutput(run+" --count 1"), "sequence"))
+	require.Contains(t, c.listConsumers(), "archive.refill")
+	c.requireFailure("archive verify"+store, "damaged")
+	repairFile()
+	require.Equal(t, 3, readNumber(t, c.requireOutput("archive verify --json"+store), "file_count"))
 }
 
 func TestArchiveStaysEncryptedAfterACrashBeforeItsFirstFile(t *testing.T) {

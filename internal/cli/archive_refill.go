@@ -1,15 +1,25 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/client/archive"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const refillSuffix = ".refill"
+const (
+	refillSuffix = ".refill"
+	// refillInterval is far below a usual retention. Each attempt lists the whole store.
+	refillInterval = time.Hour
+	// firstRefillTimeout bounds how long a round that does not open delays the new ones.
+	firstRefillTimeout = 5 * time.Minute
+)
 
 // archiveRefill keeps the rounds that the archive's consumer has passed, but that the store has lost.
 // A consumer never moves back, so a second one holds them until they are archived again.
@@ -26,6 +36,42 @@ type archiveRefill struct {
 func newArchiveRefill(run *archiveRun, service *serviceExchange, position network.Round) *archiveRefill {
 	name := run.consumerName[:min(len(run.consumerName), network.MaxConsumerNameSize-len(refillSuffix))] + refillSuffix
 	return &archiveRefill{run: run, service: service, name: name, position: position, isHolding: true}
+}
+
+// startRefills writes lost files again, once before it returns and then periodically.
+func (r *archiveRefill) startRefills(leaseContext context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(r.run.ctx)
+	stopWatching := context.AfterFunc(leaseContext, cancel)
+	run, options := r.run, r.run.options
+	options.OnStored = func(file archive.File) {
+		printNote(run.command, "warning: the store had lost %s, with rounds %d to %d; they are archived again", file.GetName(), file.FirstRound, file.LastRound)
+	}
+	// The flags are copied, because a setback of the store changes them.
+	flags := run.storeFlags
+	refillFiles := func(timeout time.Duration) {
+		attemptContext, cancelAttempt := withTimeout(ctx, timeout)
+		defer cancelAttempt()
+		opened, err := flags.openArchive(attemptContext, run.store, run.client.GetChain(), archive.Options{IgnoresDamagedLastFile: true})
+		if err != nil {
+			return // The writer reports that.
+		}
+		err = opened.RefillFiles(attemptContext, run.client, archiveOpener{r.service, func() bool { return false }}, options)
+		if err != nil && ctx.Err() == nil {
+			printNote(run.command, "warning: %v", err)
+		}
+	}
+	refillFiles(firstRefillTimeout)
+	var refills sync.WaitGroup
+	refills.Go(func() {
+		for wakeup.Sleep(ctx, refillInterval) {
+			refillFiles(refillInterval)
+		}
+	})
+	return func() {
+		stopWatching()
+		cancel()
+		refills.Wait()
+	}
 }
 
 // holdRounds fails if writer continues with a round that has expired.
@@ -48,6 +94,11 @@ func (r *archiveRefill) holdRounds(writer *archive.Writer) error {
 				"which archives their rounds again; then restart this command, which removes consumer %s", r.name)
 		} else if missing.Rounds.End > held.NextRound {
 			r.awaitsOperator, advice = true, fmt.Sprintf("restore them; the gateways have their rounds only from %d on, until consumer %s is removed", held.NextRound, r.name)
+		}
+		if missing.IsDamaged {
+			printNote(command, "warning: file %d, with rounds %d to %d, is damaged; restore it, or move it away once the next file is stored; then restart this command, "+
+				"which archives the rounds that the gateways still have again, and removes consumer %s", missing.FirstSequence, missing.Rounds.First, missing.Rounds.End-1, r.name)
+			continue
 		}
 		printNote(command, "warning: the store lacks files %d to %d, with rounds %d to %d; %s",
 			missing.FirstSequence, missing.LastSequence, missing.Rounds.First, missing.Rounds.End-1, advice)

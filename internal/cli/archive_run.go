@@ -84,7 +84,7 @@ func (r *archiveRun) parseFlags(s *session) (err error) {
 // openExisting returns nil if the store has always been empty.
 func (r *archiveRun) openExisting(store archive.Store) (*archive.Archive, error) {
 	for {
-		existing, err := r.openArchive(r.ctx, store, r.client.GetChain(), archive.Options{})
+		existing, err := r.openArchive(r.ctx, store, r.client.GetChain(), archive.Options{IgnoresDamagedLastFile: true})
 		if !errors.Is(err, archive.ErrEmpty) {
 			r.hasArchive = true
 			return existing, err
@@ -155,6 +155,8 @@ func (r *archiveRun) continueArchive(ctx context.Context, service *serviceExchan
 			printNote(r.command, `warning: the bids of %d of these auctions had expired, so they are archived as lost; "archive verify" names them`, file.LostAuctionCount)
 		}
 	}
+	stopRefills := refill.startRefills(ctx)
+	defer stopRefills()
 	writer, err := r.openWriter(lease.GetNextRound(), start)
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ The first version still left a gap if the store was replaced between the check a
 
 **A consumer never moves back,** so a second one, `NAME.refill`, keeps the rounds until they are stored again. Removing and adding the first would have left a moment without any. A new log command would have needed a data format.
 
-**A file that is missing between others** is not written again. Its successor has its hash, and encryption is randomized, so no second file matches. A manifest could have named the hash that it stands in for,
+**A file that is missing between others** was not written again, [until substitutes](missing-archive-file-was-not-refilled.md). Its successor has its hash, and encryption is randomized, so no second file matches. A manifest could have named the hash that it stands in for,
 but then the last file's hash would no longer cover all files, and a regulator relies on that. Instead the archiver names such a gap when it starts, and holds its rounds until the operator restores the files or has all later ones written again.
 
 A missing or damaged file also stopped the archiver for good at the next 64th, whose summary needs it. The summary now marks that part as unknown, and every query visits it.

@@ -6,9 +6,11 @@ A model-run tester found it, before a release. After one bit of the newest manif
 
 **Fix.** If that file exists but cannot be read, the head decides. One that counts the file shows that the store was not set back, so the writer warns once and continues from the hash in its memory.
 
-**What remains.** An archiver that starts on a damaged last file exits, as in the previous version, because only that file has the last round and the auction cursor.
-Its error now names the remedies: restore the file, or move it away and give `--ignore-head`. A file that is damaged between its write and its read-back is retried until it is moved away.
+**At a start** the archiver still exited, because only that file had the last round and the auction cursor. The signed head now repeats those, so the archiver continues, and holds the file's rounds with its second consumer.
+Moving the file away automatically was rejected: the writer deletes nothing, and the damage may be a passing read error. The head grows by up to 80 kB for 10,000 pending auctions.
+
+**What remains.** The start still fails, with the remedies, if the head is from an earlier version or one file behind. A file that is damaged between its write and its read-back is retried until it is moved away.
 
 Cost: a passing read error of the last file gives a needless warning.
 
-Test, which failed before: `archive.TestWriterContinuesPastADamagedLastFile`.
+Tests, which failed before: `archive.TestWriterContinuesPastADamagedLastFile` and `cli.TestArchiverStartsOnADamagedLastFile`.
