@@ -22,7 +22,7 @@ const (
 	portableCoreSpeed  = 1000
 	initialRemoteSpeed = 8 * kernelCoreSpeed
 	// checkCost is the client's time for checking a value and decrypting its bid, in units of its own pairings.
-	checkCost = 0.08
+	checkCost = 0.05
 )
 
 // keyWorker computes pairing values of one round.
