@@ -79,6 +79,9 @@ func (o *opening) setRoundKey(ctx context.Context, key network.G2, verifyKey fun
 	var verification errgroup.Group
 	verification.Go(verifyKey)
 	opener, err := bid.NewOpener(o.target, key)
+	if err == nil && o.isUrgent() && o.throttle.byteCount.Load() > 0 {
+		o.tasks.Go(opener.GetPairing().Prepare)
+	}
 	if err := cmp.Or(verification.Wait(), err); err != nil {
 		return err
 	}

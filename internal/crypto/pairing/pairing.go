@@ -141,6 +141,14 @@ func NewFixed(q *bls12381.G2Affine) *Fixed {
 	return fixed
 }
 
+// Prepare computes both forms ahead of their first use, which takes about as long as one pairing by gnark-crypto.
+func (f *Fixed) Prepare() {
+	if accelerated != nil && f.getAccelerated != nil {
+		f.getAccelerated()
+	}
+	f.getLines()
+}
+
 // Pair sets results[i] to e(points[i], q) on the calling goroutine. The points must be on the curve, and a
 // component outside G1 has no effect. It panics if the two lengths differ.
 func (f *Fixed) Pair(points []bls12381.G1Affine, results []bls12381.GT) {

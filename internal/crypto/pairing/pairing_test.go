@@ -166,6 +166,6 @@ func BenchmarkPair(b *testing.B) {
 func BenchmarkNewFixed(b *testing.B) {
 	q := drawKey(rand.NewChaCha8([32]byte{}))
 	for b.Loop() {
-		NewFixed(q)
+		NewFixed(q).Prepare()
 	}
 }

@@ -60,7 +60,7 @@ func (e *engine[E]) newDecoder() *decoder[E] {
 }
 
 func (e *engine[E]) newSummer() *summer[E] {
-	return &summer[E]{field[E]{e.newArithmetic(), e.converter}, new(summerState[E])}
+	return &summer[E]{field[E]{e.newArithmetic(), e.converter}, new(summerState[E]), e.toLimbs(&scaleZ)}
 }
 
 func (e *engine[E]) newPackedMultiplier() *packedMultiplier[E] {

@@ -43,6 +43,7 @@ type summerState[E any] struct {
 type summer[E any] struct {
 	field[E]
 	*summerState[E]
+	scaleZLimbs limbs
 }
 
 // signedSums implements SignedSums.
@@ -102,7 +103,7 @@ func (s *summer[E]) convertPoint(point *bls12381.G1Affine) [3]limbs {
 		return [3]limbs{1: s.oneLimbs}
 	}
 	var x fp.Element
-	return [3]limbs{s.toLimbs(x.Mul(&point.X, &scaleX)), s.toLimbs(&point.Y), s.toLimbs(&scaleZ)}
+	return [3]limbs{s.toLimbs(x.Mul(&point.X, &scaleX)), s.toLimbs(&point.Y), s.scaleZLimbs}
 }
 
 // sumPoints sets s.sums to the signed sums of points, which must not be empty.
