@@ -157,7 +157,7 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 		return
 	}
 
-	space := b.GetSpace()
+	outcomes, space := b.selectNotOvertaken(ctx, outcomes), b.GetSpace()
 	reserved, limited, excess := b.limiter.reserveBudgets(outcomes, space.BytesPerSecond/float64(b.DefaultBidsPerSecond), time.Now())
 	b.refuseUnlessStored(ctx, limited, bidlog.VerdictRateLimited)
 	b.refuseUnlessStored(ctx, excess, bidlog.VerdictRoundShareUsed)

@@ -22,7 +22,8 @@ const (
 // limiter holds each trader's budgets at this gateway: bids per second, bytes per second and bytes per round.
 //
 // A bid pays at its arrival, so the budgets keep growing while bids wait. It is refunded unless it
-// is or may be stored as new. Whoever replays a trader's signed bids therefore cannot drain its budget.
+// is or may be stored as new, or has lost to another bid of its trader in the log.
+// Whoever replays a trader's signed bids therefore cannot drain its budget.
 type limiter struct {
 	mutex    sync.Mutex
 	budgets  map[network.Identity]*budget
@@ -33,7 +34,7 @@ type limiter struct {
 // reservation is shared by the copies of one bid.
 type reservation struct {
 	copyCount int
-	isStored  bool
+	isCharged bool
 	payment   *payment
 	// unknownAt, unless it is zero, is when a proposal of the bid last had an unknown outcome. The reservation
 	// then outlasts its copies for at least limiterPruneInterval, so that a retry does not pay again.
@@ -150,6 +151,18 @@ func (l *limiter) markOutcomesUnknown(proposed []*Outcome, now time.Time) {
 	}
 }
 
+// keepPayments keeps settleBudgets from refunding superseded, which every gateway has written before the log refused them
+// for another bid of their trader. A trader could otherwise send any number of those.
+func (l *limiter) keepPayments(superseded []*Outcome) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, outcome := range superseded {
+		shared := l.inFlight[outcome.Hash]
+		shared.isCharged = true
+		l.inFlight[outcome.Hash] = shared
+	}
+}
+
 // settleBudgets ends the reservations, and refunds those of them that were not stored as new.
 func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough network.Round, now time.Time) {
 	l.mutex.Lock()
@@ -157,7 +170,7 @@ func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough netwo
 	for _, outcome := range stored {
 		current := l.budgets[outcome.Sealed.Trader]
 		shared := l.inFlight[outcome.Hash]
-		shared.isStored = true
+		shared.isCharged = true
 		l.inFlight[outcome.Hash] = shared
 		current.getRoundShare(outcome).chargeBid(outcome, current.getShareWeight(), now)
 	}
@@ -166,9 +179,9 @@ func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough netwo
 		shared.copyCount--
 		if shared.copyCount == 0 {
 			current.addReservations(outcome, -1)
-			current.endPayment(shared.payment, !shared.isStored && shared.unknownAt.IsZero())
+			current.endPayment(shared.payment, !shared.isCharged && shared.unknownAt.IsZero())
 		}
-		if shared.copyCount == 0 && (shared.isStored || shared.unknownAt.IsZero()) {
+		if shared.copyCount == 0 && (shared.isCharged || shared.unknownAt.IsZero()) {
 			delete(l.inFlight, outcome.Hash)
 		} else {
 			l.inFlight[outcome.Hash] = shared

@@ -159,12 +159,15 @@ func (b *batch) proposeBids(ctx context.Context, outcomes []*Outcome, acquired c
 	} else if err != nil {
 		b.limiter.markOutcomesUnknown(proposed, time.Now())
 	}
-	var stored []*Outcome
+	var stored, superseded []*Outcome
 	for i, verdict := range verdicts {
 		if verdict == bidlog.VerdictStored {
 			stored = append(stored, proposed[i])
+		} else if verdict == bidlog.VerdictOvertaken || verdict == bidlog.VerdictIDConflict {
+			superseded = append(superseded, proposed[i])
 		}
 	}
+	b.limiter.keepPayments(superseded)
 	b.settleBudgets(outcomes, stored)
 	for i, verdict := range verdicts {
 		proposed[i].decideByLog(verdict)

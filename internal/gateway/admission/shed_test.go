@@ -51,7 +51,9 @@ func TestDelayedInputShedsOnlyTheBidsThatMissTheirCutoff(t *testing.T) {
 				admitter, replica, schedule := newAdmitter(t, cluster)
 				replica.CatchUp()
 				schedule.probe = func(context.Context) (network.Round, error) { time.Sleep(probeDuration); return 4, nil }
-				admitter.GetTiming = func() Timing { return Timing{CutoffRound: 4, UntilCutoff: time.Second, NextCutoffIn: step.nextCutoffIn} }
+				admitter.GetTiming = func() Timing {
+					return Timing{CutoffRound: 4, UntilCutoff: time.Second, NextCutoffIn: step.nextCutoffIn}
+				}
 				admitter.GetInputDelay = func() time.Duration { return step.inputDelay }
 				var bids [][]byte
 				for _, round := range []network.Round{4, 5, 6} {
