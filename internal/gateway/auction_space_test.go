@@ -9,7 +9,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 )
 
 // nearlyFullFS accepts every write, but reports less free space than the headroom.
@@ -31,11 +31,8 @@ func TestGatewayWithANearlyFullDiskAcceptsAuctionBidsWhileAMajorityHasSpace(t *t
 	require.Equal(t, accepted, n.submitBid(n.gateways[0], tender, n.sealBid(tender, "first")))
 
 	request := &tuvalov1.SubmitBidsRequest{Bids: [][]byte{n.sealBid(tender, "second").Bytes()}}
-	refusal := requireValue(callUntilAvailable(n.fixture, newBidClient(member).SubmitBids, request))(t).GetVerdicts()[0].GetRefusal()
-	if refusal != nil {
-		require.Contains(t, refusal.GetMessage(), "too few free inodes or blocks")
-	}
-	knownbug.ExpectFailure(t, "a gateway refuses auction bids by its own disk, although a majority has space", func(t require.TestingT) {
-		require.Nil(t, refusal, refusal.GetMessage())
-	})
+	// The restarted gateway learns the others' space from their statuses.
+	wait.Until(t, wait.NewCheck("a receipt from the full gateway", func() bool {
+		return requireValue(callUntilAvailable(n.fixture, newBidClient(member).SubmitBids, request))(t).GetVerdicts()[0].GetReceipt() != nil
+	}))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 )
 
 const (
@@ -38,8 +39,9 @@ type maintainer struct {
 	receiver  *transfer.Receiver
 
 	appliedIndex, retainedIndex atomic.Uint64
-	// isLowOnSpace is written by runSpaceMonitor.
-	isLowOnSpace atomic.Bool
+	// isLowOnSpace and freeFileCount are written by runSpaceMonitor.
+	isLowOnSpace  atomic.Bool
+	freeFileCount atomic.Uint64
 }
 
 // setIndexes records the last applied index, and the last index that no live follower needs.
@@ -124,6 +126,11 @@ func (m *maintainer) runSpaceMonitor() error {
 	for wakeup.Sleep(m.ctx, maintenanceInterval) {
 		usages := append(directory.MeasureVolumes(), directory.MeasureUsage(store.RootName))
 		isLow := directory.IsFull() || slices.ContainsFunc(usages, datadir.Usage.IsNearlyFull)
+		freeFileCount := uint64(0)
+		if !isLow {
+			freeFileCount = slices.Min(convert.Map(usages, datadir.Usage.CountFreeFiles))
+		}
+		m.freeFileCount.Store(freeFileCount)
 		if wasLow := m.isLowOnSpace.Swap(isLow); isLow && !wasLow {
 			m.log.Error("the disk is nearly out of bytes or inodes", "path", directory.Path)
 		}

@@ -219,6 +219,7 @@ func (r *replica) readInput() core.Input {
 	input := g.witness.getInput()
 	input.Now, input.Roster, input.IsStateChecked = time.Now(), g.access.GetRoster(), g.repairer.IsStateChecked()
 	input.IsDiskBlocked, input.IsLowOnSpace = g.config.Directory.IsBlocked(), r.maintainer.isLowOnSpace.Load()
+	input.FreeFileCount = r.maintainer.freeFileCount.Load()
 	return input
 }
 

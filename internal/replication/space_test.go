@@ -46,6 +46,30 @@ func TestGroupIsLowOnSpaceWhenItDependsOnNearlyFullDisk(t *testing.T) {
 	})
 }
 
+func TestFreeFileCountIsThatOfARunningMajority(t *testing.T) {
+	runStoppedCluster(t, 3, 1, func(c *cluster) {
+		const fileCount = 1000
+		c.wrapDisk = func(index int, disk vfs.FS) vfs.FS { return freeFilesFS{disk, uint64(index) * fileCount} }
+		c.start(c.listDesired()...)
+		c.waitHealthy()
+		c.WaitUntil("the median count", func() bool {
+			return c.getGroup(0).GetFreeFileCount() == fileCount && c.getGroup(2).GetFreeFileCount() == fileCount
+		})
+		c.kill(1)
+		c.WaitUntil("the count of the full voter", func() bool { return c.getGroup(2).GetFreeFileCount() == 0 })
+	})
+}
+
+// freeFilesFS reports the space for fileCount small files beyond the headroom.
+type freeFilesFS struct {
+	vfs.FS
+	fileCount uint64
+}
+
+func (f freeFilesFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: datadir.MaxHeadroomBytes + f.fileCount*datadir.BlockSize}, nil
+}
+
 func TestLeaderWithoutSpaceKeepsNoLongerLogForSlowFollower(t *testing.T) {
 	runStoppedCluster(t, 3, 1, func(c *cluster) {
 		var isLow atomic.Bool

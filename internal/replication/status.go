@@ -71,6 +71,9 @@ func (g *Group) GetActiveFormat() uint32 { return g.GetStatus().ActiveFormat }
 // Status other than AppliedIndex changes. A subscription lasts as long as g.
 func (g *Group) Subscribe() <-chan struct{} { return g.publisher.subscribers.Subscribe() }
 
+// GetFreeFileCount returns how many small files a majority of the voters is known to have space for.
+func (g *Group) GetFreeFileCount() uint64 { return g.publisher.report.Load().FreeFileCount }
+
 // GetCommitPath returns the path as of the last tick.
 func (g *Group) GetCommitPath() CommitPath { return g.publisher.report.Load().CommitPath }
 

@@ -174,9 +174,9 @@ func (b *batch) selectWithSpace(ctx context.Context, outcomes []*Outcome, space 
 		case space.IsLow:
 			outcome.Explanation = "the gateways' disks are nearly full; no new bid is stored until space is added or bids expire"
 		case outcome.Auction != nil && space.HasFewFiles:
-			outcome.Explanation = "the gateway's disk has too few free inodes or blocks for the bids of auctions"
+			outcome.Explanation = "the gateways' disks have too few free inodes or blocks for the bids of auctions"
 		case outcome.Auction == nil && space.LastRound > 0 && outcome.Sealed.Round > space.LastRound:
-			outcome.Explanation = fmt.Sprintf("the gateway's disk has no space yet for rounds after %d", space.LastRound)
+			outcome.Explanation = fmt.Sprintf("the gateways' disks have no space yet for rounds after %d", space.LastRound)
 		default:
 			return false
 		}

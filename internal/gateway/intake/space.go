@@ -60,18 +60,20 @@ func StartSpaceMonitor(runtime *node.Runtime, config SpaceConfig) *SpaceMonitor 
 func (m *SpaceMonitor) GetSpace() admission.Space {
 	usage, gatewayCount := *m.usage.Load(), len(m.config.Follower.GetChain().GetGateways())
 	firstScheduled, _ := m.config.Follower.GetScheduledRange()
+	// A client takes one gateway's refusal for the group's, so one short disk must cause none.
+	freeFileCount := max(usage.CountFreeFiles(), m.config.Group.GetFreeFileCount())
 	return admission.Space{
 		IsLow:          m.config.Group.GetStatus().IsLowOnSpace,
 		BytesPerSecond: computeTraderByteRate(usage, m.config.Retention, gatewayCount),
-		LastRound:      computeLastRound(usage, max(firstScheduled, m.config.Log.GetProgress().ClosedThrough)),
-		HasFewFiles:    usage.CountFreeFiles()/2 < minOpenRoundCount,
+		LastRound:      computeLastRound(freeFileCount, max(firstScheduled, m.config.Log.GetProgress().ClosedThrough)),
+		HasFewFiles:    freeFileCount/2 < minOpenRoundCount,
 	}
 }
 
 // computeLastRound returns the last round that may get a bid. The first bid of a round takes an inode and
 // a block, however small it is. Bids for future rounds may take half of those, so that they never block near ones.
-func computeLastRound(usage datadir.Usage, closedThrough network.Round) network.Round {
-	return closedThrough + network.Round(max(minOpenRoundCount, usage.CountFreeFiles()/2))
+func computeLastRound(freeFileCount uint64, closedThrough network.Round) network.Round {
+	return closedThrough + network.Round(max(minOpenRoundCount, freeFileCount/2))
 }
 
 // computeTraderByteRate returns the rate per gateway at which a trader takes half of the free space before its

@@ -27,7 +27,7 @@ func TestOneTraderAtTheDefaultRateFillsNoDisk(t *testing.T) {
 func TestBidsForFutureRoundsLeaveInodesForNearOnes(t *testing.T) {
 	const closedThrough = 1000
 	usage := datadir.Usage{TotalBytes: 1 << 40, AvailableBytes: 1 << 40, TotalInodes: 800, AvailableInodes: 700}
-	usage.AvailableInodes -= uint64(computeLastRound(usage, closedThrough) - closedThrough)
+	usage.AvailableInodes -= uint64(computeLastRound(usage.CountFreeFiles(), closedThrough) - closedThrough)
 	require.False(t, usage.IsNearlyFull())
-	require.Greater(t, int(computeLastRound(usage, closedThrough)), closedThrough+100)
+	require.Greater(t, int(computeLastRound(usage.CountFreeFiles(), closedThrough)), closedThrough+100)
 }

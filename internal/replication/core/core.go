@@ -87,6 +87,8 @@ type Input struct {
 	Confirmed recovery.Checkpoint
 	// IsDiskBlocked is true while a write waits for space.
 	IsDiskBlocked, IsLowOnSpace bool
+	// FreeFileCount is how many small files fit on this replica's disk before it is low on space.
+	FreeFileCount uint64
 	// IsStateChecked is false while this replica delays the activation of a format.
 	IsStateChecked bool
 }
@@ -232,6 +234,7 @@ func (c *Core) Tick(proposedBytes uint64) {
 	// An entry may wait for the write before its own. The leader's disk stands for the followers'.
 	c.proposer.gate.baseLatency = report.CommitPath.MajorityRoundTrip + 2*c.storage.usualAppendDuration
 	c.monitor.updateGroupSpace(c.input.IsLowOnSpace)
+	report.FreeFileCount = c.monitor.countMajorityFreeFiles(c.input.FreeFileCount)
 	c.monitor.logWaiting(c.describeWaiting())
 	if c.leadership.GetTimeWithoutLeader(v.Now) > NoLeaderTimeout {
 		c.output.HasLeaderTimedOut = true

@@ -131,6 +131,26 @@ func (m *monitor) updateGroupSpace(isSelfLow bool) {
 	m.isGroupLowOnSpace = isAnyLow && !hasQuorum
 }
 
+// countMajorityFreeFiles returns the most files that each voter of some running majority has space for.
+func (m *monitor) countMajorityFreeFiles(ownCount uint64) uint64 {
+	v := m.view
+	var counts []uint64
+	for _, voter := range v.Members.ListVoters() {
+		count := uint64(0)
+		if p := v.Peers.FindByRaftID(voter.GetRaftId()); v.Peers.IsLive(p) {
+			count = p.Status.GetFreeFileCount()
+		} else if voter.GetRaftId() == v.RaftID {
+			count = ownCount
+		}
+		counts = append(counts, count)
+	}
+	if len(counts) == 0 {
+		return 0
+	}
+	slices.Sort(counts)
+	return counts[len(counts)-membership.GetQuorumSize(len(counts))]
+}
+
 // logWaiting reports a long wait, with the other voters that cannot help to end it.
 func (m *monitor) logWaiting(reason string) {
 	v := m.view

@@ -74,8 +74,10 @@ type Restart struct {
 
 // TickReport holds the values that are too costly to compute after every event.
 type TickReport struct {
-	Members    []MemberReport
-	CommitPath CommitPath
+	// FreeFileCount is how many small files a majority of the voters is known to have space for.
+	FreeFileCount uint64
+	Members       []MemberReport
+	CommitPath    CommitPath
 	// RetainedIndex is the last index that no live member needs from this log.
 	RetainedIndex uint64
 	// RelaySources holds the last index of each peer that can supply a relayed command.

@@ -127,6 +127,7 @@ func (c *Core) sendStatus(to network.Identity) {
 		CanCampaign:        c.canCampaign(),
 		IsCaughtUp:         c.recovery.IsCaughtUp(),
 		IsLowOnSpace:       c.input.IsLowOnSpace,
+		FreeFileCount:      c.input.FreeFileCount,
 		FenceTerm:          c.recovery.GetRequestedFenceTerm(),
 		IsEmpty:            c.reconciler.isEmpty(),
 		MayBootstrap:       c.reconciler.Bootstrap,

@@ -408,8 +408,10 @@ type ReplicationStatus struct {
 	GapCount     float64 `protobuf:"fixed64,74,opt,name=gap_count,json=gapCount,proto3" json:"gap_count,omitempty"`
 	// The sender lags so far that relayed commands would expire there. It fetches them from the logs instead.
 	IsFetchingCommands bool `protobuf:"varint,75,opt,name=is_fetching_commands,json=isFetchingCommands,proto3" json:"is_fetching_commands,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How many small files fit on the sender's disk before it is low on space. Earlier releases send 0.
+	FreeFileCount uint64 `protobuf:"varint,76,opt,name=free_file_count,json=freeFileCount,proto3" json:"free_file_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicationStatus) Reset() {
@@ -715,6 +717,13 @@ func (x *ReplicationStatus) GetIsFetchingCommands() bool {
 	return false
 }
 
+func (x *ReplicationStatus) GetFreeFileCount() uint64 {
+	if x != nil {
+		return x.FreeFileCount
+	}
+	return 0
+}
+
 // What a snapshot's receiver holds. It is also the response to a chunk.
 type ReplicationSnapshotCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -965,8 +974,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\tterm_ends\x18\x06 \x03(\v2#.tuvalo.peer.v1.ReplicationPositionR\btermEnds\"?\n" +
 	"\x13ReplicationPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf9\n" +
-	"\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa1\v\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -1018,7 +1026,8 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x0elossy_raft_ids\x18H \x03(\x04R\flossyRaftIds\x12#\n" +
 	"\rmean_lateness\x18I \x01(\x03R\fmeanLateness\x12\x1b\n" +
 	"\tgap_count\x18J \x01(\x01R\bgapCount\x120\n" +
-	"\x14is_fetching_commands\x18K \x01(\bR\x12isFetchingCommands\"\xa4\x02\n" +
+	"\x14is_fetching_commands\x18K \x01(\bR\x12isFetchingCommands\x12&\n" +
+	"\x0ffree_file_count\x18L \x01(\x04R\rfreeFileCount\"\xa4\x02\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x19\n" +
 	"\bcopy_key\x18\x04 \x01(\fR\acopyKey\x12 \n" +
