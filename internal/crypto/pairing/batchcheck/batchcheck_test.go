@@ -63,7 +63,7 @@ func (f *fixture) runCheck(check *Check, encoded []byte) (hasPassed bool) {
 }
 
 // valueCounts has a count for each result of chooseTestCount.
-var valueCounts = []int{0, 1 << 13, 1 << 16}
+var valueCounts = []int{0, 1 << 14, LargeValueCount}
 
 func newCheck(valueCount int) *Check {
 	check := New()

@@ -24,12 +24,12 @@ const (
 type digit struct{ offset, width int }
 
 // chooseTestCount trades a multiplication for each value and test against two for each bucket, which
-// follow the last value. From each threshold on, the wider digits give an earlier verdict on busy threads.
+// follow the last value. Wider digits save CPU time from about 5,000 values on, but delay the verdict by milliseconds.
 func chooseTestCount(valueCount int) int {
 	switch {
 	case valueCount >= LargeValueCount:
 		return minTestCount
-	case valueCount >= 1<<13:
+	case valueCount >= 1<<14:
 		return minTestCount + 1
 	default:
 		return maxTestCount
