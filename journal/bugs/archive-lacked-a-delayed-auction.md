@@ -17,4 +17,4 @@ Found by a model that read the archiver.
 **Cost.** One more call every 5 s, which takes 1 s while a command is undecided. A file that ends while the registry cannot rule one out, as during an election, has the gap until the next file.
 Earlier readers ignore the manifest's field, and an earlier gateway reports nothing.
 
-**Tests.** `archive.TestReadersReportTheRoundsOfAnUndecidedAuctionCommandUntilItIsDecided` fails without the gap. A gateway test checks the flag beside that of `GetAuction`. No test delays a real command past its opening.
+**Tests.** `archive.TestReadersReportTheRoundsOfAnUndecidedAuctionCommandUntilItIsDecided` fails without the gap. A gateway test checks the flag beside that of `GetAuction`. On separate processes, a file that was written while paused keypers left a command undecided gave `verify` the gap, and the next file ended it. No run has delayed a command past its opening.

@@ -35,5 +35,6 @@ A round in the request was rejected, because a trader who has only the ID would 
 
 ## Tests
 
+`TestLookupReturnsBothBidsOfAnIDThatWasReusedWhileItsRoundWasLost`,
 `TestBidOfALostRoundIsNotDeniedAfterItsIDIsUsedAgain`, `TestPeerSelectsTheBidOfTheSubmittedRoundAmongTwoWithOneID`,
 `TestBothBidsOfAnIDKeepTheirReceiptsAfterALostRoundIsRestored`, `TestBidsAreAdmittedBesideARoundThatNoGatewayHolds`, `TestIDsOfALostRoundAreKnownAsFarAsAnyGatewayHasItsBids` and `TestGatewaysThatCannotLookUpIDsAreNotReady`.
