@@ -83,6 +83,8 @@ func (p Priority) compare(other Priority) int {
 type Pool struct {
 	threadCount int
 	stagedKeys  *semaphore.Weighted
+	// invalidPointTime is when a point outside G1 was last found, or nil.
+	invalidPointTime atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	jobQueued sync.Cond

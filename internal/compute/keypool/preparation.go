@@ -10,7 +10,6 @@ import (
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/batchcheck"
 )
 
@@ -23,9 +22,10 @@ type Preparation struct {
 	state  atomic.Pointer[preparedState]
 }
 
-// preparedState has either check and terms, or points.
+// preparedState has either check, decode and terms, or points.
 type preparedState struct {
 	check  *batchcheck.Check
+	decode pointDecoder
 	terms  []batchcheck.Term
 	points []bls12381.G1Affine
 }
@@ -38,9 +38,9 @@ func newPreparation(encapsulations []byte, state *preparedState) *Preparation {
 
 // PrepareVerifier does the work of AddEncapsulations, and keeps no points.
 func (p *Pool) PrepareVerifier(ctx context.Context, priority Priority, encapsulations, coordinates []byte) (*Preparation, error) {
-	state := &preparedState{check: batchcheck.New(), terms: make([]batchcheck.Term, len(encapsulations)/EncapsulationSize)}
+	state := &preparedState{check: batchcheck.New(), decode: p.selectDecoder(), terms: make([]batchcheck.Term, len(encapsulations)/EncapsulationSize)}
 	err := p.RunRanges(ctx, priority.forDecoding(), len(state.terms), VerifyBatchSize, func(first, end int) {
-		points := decodeEncapsulations(encapsulations[first*EncapsulationSize:end*EncapsulationSize], skipCoordinates(coordinates, first))
+		points := state.decode(encapsulations[first*EncapsulationSize:end*EncapsulationSize], skipCoordinates(coordinates, first))
 		copy(state.terms[first:], state.check.AddPoints(points))
 	})
 	if err == nil {
@@ -48,6 +48,9 @@ func (p *Pool) PrepareVerifier(ctx context.Context, priority Priority, encapsula
 	}
 	if err != nil {
 		return nil, err
+	}
+	if !state.check.VerifyPoints() {
+		p.recordInvalidPoint()
 	}
 	return newPreparation(encapsulations, state), nil
 }
@@ -71,22 +74,13 @@ func (p *Pool) Resume(ctx context.Context, prepared *Preparation, target bid.Tar
 	if state.check == nil {
 		return nil, &LocalRound{pool: p, target: target, encapsulations: encapsulations, points: state.points, decoding: p.StartJob(ctx, Priority{}, 0, nil)}
 	}
-	v, terms := p.newVerifier(target, state.check), state.terms
+	v, terms := p.newVerifier(target, state.check, state.decode), state.terms
 	for chunk := range slices.Chunk(encapsulations, VerifyBatchSize*EncapsulationSize) {
 		blockTerms := terms[:len(chunk)/EncapsulationSize]
 		terms = terms[len(blockTerms):]
 		// Only the client's own pairings and a failed check need the points again.
-		getPoints := sync.OnceValue(func() []bls12381.G1Affine { return decodeEncapsulations(chunk, nil) })
+		getPoints := sync.OnceValue(func() []bls12381.G1Affine { return v.decode(chunk, nil) })
 		v.positions.addBlock(block{encapsulations: chunk, getPoints: getPoints, getTerms: func() []batchcheck.Term { return blockTerms }})
 	}
 	return v, nil
-}
-
-// decodeEncapsulations leaves the subgroup check to the batch check.
-func decodeEncapsulations(encapsulations, coordinates []byte) []bls12381.G1Affine {
-	return pairing.DecompressConfirmed(listPoints(encapsulations, EncapsulationSize), coordinates)
-}
-
-func skipCoordinates(coordinates []byte, count int) []byte {
-	return coordinates[min(count*CoordinateSize, len(coordinates)):]
 }

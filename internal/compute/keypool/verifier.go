@@ -35,6 +35,7 @@ type Verifier struct {
 	pool      *Pool
 	target    bid.Target
 	check     *batchcheck.Check
+	decode    pointDecoder
 	positions positionTable
 	// key is set by StartPairings.
 	key *pairing.Fixed
@@ -61,11 +62,11 @@ type Correction struct {
 
 // NewVerifier returns a Verifier without positions.
 func (p *Pool) NewVerifier(target bid.Target) *Verifier {
-	return p.newVerifier(target, batchcheck.New())
+	return p.newVerifier(target, batchcheck.New(), p.selectDecoder())
 }
 
-func (p *Pool) newVerifier(target bid.Target, check *batchcheck.Check) *Verifier {
-	v := &Verifier{pool: p, target: target, check: check, pairingJob: make(chan *Job, 1)}
+func (p *Pool) newVerifier(target bid.Target, check *batchcheck.Check, decode pointDecoder) *Verifier {
+	v := &Verifier{pool: p, target: target, check: check, decode: decode, pairingJob: make(chan *Job, 1)}
 	v.pendingCount.Store(1)
 	return v
 }
@@ -80,7 +81,7 @@ func (v *Verifier) AddEncapsulations(ctx context.Context, priority Priority, enc
 	for chunk := range slices.Chunk(encapsulations, VerifyBatchSize*EncapsulationSize) {
 		v.pendingCount.Add(1)
 		chunkCoordinates := skipCoordinates(coordinates, len(added)*VerifyBatchSize)
-		getPoints := sync.OnceValue(func() []bls12381.G1Affine { return decodeEncapsulations(chunk, chunkCoordinates) })
+		getPoints := sync.OnceValue(func() []bls12381.G1Affine { return v.decode(chunk, chunkCoordinates) })
 		added = append(added, block{encapsulations: chunk, getPoints: getPoints, getTerms: sync.OnceValue(func() []batchcheck.Term {
 			defer v.finishPendingStep()
 			return v.check.AddPoints(getPoints())
@@ -222,6 +223,7 @@ func (v *Verifier) correctInvalidPoints(ctx context.Context, priority Priority, 
 	if v.check.VerifyPoints() {
 		return nil, nil
 	}
+	v.pool.recordInvalidPoint()
 	err = v.pool.StartJob(ctx, priority, len(answers), func(index int) {
 		answers[index].invalidOffsets = pairing.ListOutsideSubgroup(v.listValidPoints(answers[index]))
 	}).Wait()
