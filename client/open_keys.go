@@ -33,9 +33,8 @@ const (
 	localKeysPerThread = 2 * bid.BatchSize
 	// maxLocalKeys bounds the loss if the client's threads are busy with other rounds.
 	maxLocalKeys = 16 * bid.BatchSize
-	// The rounds of a backlog share checks, up to maxSharingKeys each. A request to a worker then pays from maxBacklogLocalKeys on.
-	maxSharingKeys      = 4 * maxPartKeys
-	maxBacklogLocalKeys = bid.BatchSize
+	// The rounds of a backlog share checks, up to maxSharingKeys each.
+	maxSharingKeys = 4 * maxPartKeys
 )
 
 // deriver decrypts the key sources of an opening's table. A position is an index into their list.
@@ -117,9 +116,6 @@ func (o *opening) getPriority() keypool.Priority {
 // getLocalLimit returns the number of key sources up to which the client works alone.
 // A replayed round shares the threads with others, so only its CPU time counts.
 func (o *opening) getLocalLimit() int {
-	if o.isBacklog {
-		return maxBacklogLocalKeys
-	}
 	if !o.isLive {
 		return minLocalKeys + localKeysPerThread
 	}
@@ -239,7 +235,7 @@ func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
 		if !o.isChecked || !d.hasAllAnswers() {
 			return
 		}
-		d.verifier.JoinGroup(ctx, &o.exchange.checks, o.roundKey.Get().Opener)
+		d.verifier.JoinGroup(ctx, &o.exchange.checks, o.roundKey.Get().Opener, !o.throttle.isOldest())
 	}
 	for _, answer := range d.answers {
 		batches := slices.Collect(slices.Chunk(answer.values, keypool.VerifyBatchSize*keypool.ValueSize))

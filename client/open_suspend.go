@@ -5,9 +5,13 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
+
+// A prepared round has paid most of the fixed cost of a shared check, so a worker is cheaper above maxPreparedLocalKeys.
+const maxPreparedLocalKeys = bid.BatchSize
 
 // errSuspended ends an opening that has left a preparedRound in its throttle.
 var errSuspended = errors.New("the opening is suspended until its turn")
@@ -44,7 +48,7 @@ func (o *opening) suspend(ctx context.Context) error {
 	prepare := func(ctx context.Context, priority keypool.Priority, encapsulations []byte) (*keypool.Preparation, error) {
 		return o.exchange.keyPool.PrepareVerifier(ctx, priority, encapsulations, o.table.takeCoordinates(len(o.table.keySources)))
 	}
-	if len(o.table.keySources) <= maxBacklogLocalKeys {
+	if len(o.table.keySources) <= maxPreparedLocalKeys {
 		prepare = o.exchange.keyPool.PrepareLocalRound
 	}
 	// The present time puts this work behind that of every round which has a key.

@@ -3,9 +3,11 @@ package keypool
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/batchcheck"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
 // A group takes no further round once it has maxGroupValues or maxGroupRounds. The fixed cost of
@@ -13,12 +15,14 @@ import (
 const (
 	maxGroupValues = 1 << 14
 	maxGroupRounds = 32
+	// groupDelay after a group's start, its members stop waiting for more.
+	groupDelay = 25 * time.Millisecond
 )
 
 // CheckGroups lets the rounds of a backlog share checks. Its zero value is ready for use.
 //
-// A round joins with all its values at hand, so none waits for another's workers. A group stays open only while
-// a member is still deriving keys. Groups are therefore large exactly if the client's threads are the bottleneck.
+// A round joins with all its values at hand, so none waits for another's workers. After groupDelay, a group
+// stays open only while a member is still deriving keys, so groups are largest if the client's threads are the bottleneck.
 type CheckGroups struct {
 	mutex sync.Mutex
 	open  *checkGroup
@@ -27,8 +31,11 @@ type CheckGroups struct {
 }
 
 type checkGroup struct {
-	owner *CheckGroups
-	check *batchcheck.Check
+	owner     *CheckGroups
+	check     *batchcheck.Check
+	startedAt time.Time
+	// closed is closed once no round can join.
+	closed chan struct{}
 	// These are guarded by the mutex of owner. isAbandoned is set if a member has left with tasks that may still run.
 	members                 []*Verifier
 	valueCount, activeCount int
@@ -39,14 +46,17 @@ type checkGroup struct {
 }
 
 // JoinGroup takes the place of StartPairings, and precedes DeriveKeys. The caller must hold a value for
-// every position. The other members wait until it calls Verify, or until ctx ends.
-func (v *Verifier) JoinGroup(ctx context.Context, groups *CheckGroups, opener *bid.Opener) {
-	v.key = opener.GetPairing()
+// every position. The other members wait until it calls Verify, or until ctx ends. Unless mayWait is set, it does not wait for more members.
+func (v *Verifier) JoinGroup(ctx context.Context, groups *CheckGroups, opener *bid.Opener, mayWait bool) {
+	v.key, v.mayWait = opener.GetPairing(), mayWait
 	groups.mutex.Lock()
 	defer groups.mutex.Unlock()
 	valueCount := v.positions.getCount()
 	if groups.open == nil {
-		groups.open = &checkGroup{owner: groups, check: batchcheck.NewGroup(max(groups.lastValueCount, valueCount)), decided: make(chan struct{})}
+		groups.open = &checkGroup{
+			owner: groups, check: batchcheck.NewGroup(max(groups.lastValueCount, valueCount)),
+			startedAt: time.Now(), closed: make(chan struct{}), decided: make(chan struct{}),
+		}
 	}
 	g := groups.open
 	g.members, g.valueCount, g.activeCount = append(g.members, v), g.valueCount+valueCount, g.activeCount+1
@@ -64,6 +74,7 @@ func (v *Verifier) JoinGroup(ctx context.Context, groups *CheckGroups, opener *b
 func (g *checkGroup) stopJoining() {
 	if g.owner.open == g {
 		g.owner.open, g.owner.lastValueCount = nil, g.valueCount
+		close(g.closed)
 	}
 }
 
@@ -80,6 +91,9 @@ func (g *checkGroup) finishMember(isAbandoning bool) (isLast, isAbandoned bool) 
 // waitForGroup returns the group's verdict, which its last member computes. A failure may be that of another member.
 func (v *Verifier) waitForGroup(ctx context.Context, priority Priority) (hasPassed bool, err error) {
 	g := v.group
+	if v.mayWait {
+		wakeup.Wait(ctx, g.closed, groupDelay-time.Since(g.startedAt))
+	}
 	if v.stopAbandoning() {
 		if isLast, isAbandoned := g.finishMember(false); isLast {
 			g.hasPassed = !isAbandoned && v.runGroupTests(ctx, priority)

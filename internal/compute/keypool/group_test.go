@@ -14,7 +14,7 @@ import (
 // joinGroup also passes all values.
 func (f *roundFixture) joinGroup(ctx context.Context, groups *CheckGroups) *Verifier {
 	v := f.newVerifier()
-	v.JoinGroup(ctx, groups, f.opener)
+	v.JoinGroup(ctx, groups, f.opener, true)
 	require.NoError(f, v.DeriveKeys(0, f.values, 1, func(int, bid.Key) bool { return true }))
 	return v
 }
@@ -85,7 +85,7 @@ func TestACancelledMemberDoesNotBlockItsGroup(t *testing.T) {
 	copy(f.getValue(4), f.getValue(0))
 	var groups CheckGroups
 	ctx, cancel := context.WithCancel(t.Context())
-	f.newVerifier().JoinGroup(ctx, &groups, f.opener)
+	f.newVerifier().JoinGroup(ctx, &groups, f.opener, true)
 	v := f.joinGroup(t.Context(), &groups)
 	cancel()
 	corrections, err := v.Verify(t.Context(), livePriority)

@@ -48,6 +48,7 @@ type Verifier struct {
 
 	// These are set by JoinGroup.
 	group          *checkGroup
+	mayWait        bool
 	stopAbandoning func() bool
 }
 
