@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/dialer"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/rawtcp"
@@ -56,7 +57,7 @@ func listenPaced(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rawtcp.NewPacedListener(listener)
+	return rawtcp.NewPacedListener(listener, fairshare.ParseClient)
 }
 
 func listenTCP(address string) (net.Listener, error) {

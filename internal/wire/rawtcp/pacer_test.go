@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"io"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -16,10 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func listenPaced(t *testing.T) *PacedListener {
+func listenPaced(t *testing.T, parseClient func(string) netip.Prefix) *PacedListener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	paced, err := NewPacedListener(listener)
+	paced, err := NewPacedListener(listener, parseClient)
 	require.NoError(t, err)
 	t.Cleanup(func() { paced.Close() })
 	return paced
@@ -34,47 +35,77 @@ func connectTo(t *testing.T, listener net.Listener) (dialled, accepted net.Conn)
 	return dialled, accepted
 }
 
-func TestExemptConnectionOvertakesTheInputOfPacedOnes(t *testing.T) {
+func parseOneClient(string) netip.Prefix { return netip.Prefix{} }
+
+func TestRequestOvertakesTheInputOfBusyConnections(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	const clientCount = 400
-	listener := listenPaced(t)
-	peer, exempt := connectTo(t, listener)
-	StopPacing(exempt)
-	var readers, started sync.WaitGroup
-	var readCount, countAtWrite, countAtRead atomic.Int64
-	var clients []net.Conn
-	startRead := func(socket net.Conn, onRead func()) {
-		started.Add(1)
-		readers.Go(func() {
-			started.Done()
-			_, err := socket.Read(make([]byte, 1))
-			assert.NoError(t, err)
-			onRead()
+	const busyCount = 400
+	for name, step := range map[string]struct {
+		isExempt, isOtherClient bool
+		// requestCount requests are written to each busy connection.
+		requestCount int
+	}{
+		"exempt connection": {isExempt: true, requestCount: 1},
+		"other client":      {isOtherClient: true, requestCount: 1},
+		"empty connection":  {requestCount: 16},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener := listenPaced(t, parseOneClient)
+			sender, receiver := connectTo(t, listener)
+			if step.isExempt {
+				StopPacing(receiver)
+			}
+			// Any client whose queue differs will do.
+			for bits := 0; step.isOtherClient && listener.findQueue("") == receiver.(*conn).queue.Load(); bits++ {
+				listener.parseClient = func(string) netip.Prefix { return netip.PrefixFrom(netip.IPv6Loopback(), bits) }
+			}
+			var readers, started, firstReads sync.WaitGroup
+			var readCount, countAtRead atomic.Int64
+			startReads := func(socket net.Conn, requestCount int, onRead func(index int)) {
+				started.Add(1)
+				readers.Go(func() {
+					started.Done()
+					for index := range requestCount {
+						_, err := io.ReadFull(socket, make([]byte, bytesPerTurn))
+						assert.NoError(t, err)
+						onRead(index)
+					}
+				})
+			}
+			writeRequests := func(socket net.Conn, requestCount int) {
+				_, err := socket.Write(make([]byte, requestCount*bytesPerTurn))
+				require.NoError(t, err)
+			}
+			var busySenders []net.Conn
+			firstReads.Add(busyCount)
+			for range busyCount {
+				dialled, accepted := connectTo(t, listener)
+				busySenders = append(busySenders, dialled)
+				startReads(accepted, step.requestCount, func(index int) {
+					if readCount.Add(1); index == 0 {
+						firstReads.Done()
+					}
+				})
+			}
+			startReads(receiver, 1, func(int) { countAtRead.Store(readCount.Load()) })
+			started.Wait()
+			for _, busySender := range busySenders {
+				writeRequests(busySender, step.requestCount)
+			}
+			if step.requestCount > 1 {
+				firstReads.Wait()
+			}
+			writeRequests(sender, 1)
+			countAtWrite := readCount.Load()
+			readers.Wait()
+			require.LessOrEqual(t, countAtRead.Load()-countAtWrite, int64(4*turnsPerProcessor))
 		})
 	}
-	writeByte := func(socket net.Conn) {
-		_, err := socket.Write([]byte{1})
-		require.NoError(t, err)
-	}
-	for range clientCount {
-		dialled, accepted := connectTo(t, listener)
-		clients = append(clients, dialled)
-		startRead(accepted, func() { readCount.Add(1) })
-	}
-	startRead(exempt, func() { countAtRead.Store(readCount.Load()) })
-	started.Wait()
-	for _, client := range clients {
-		writeByte(client)
-	}
-	writeByte(peer)
-	countAtWrite.Store(readCount.Load())
-	readers.Wait()
-	require.LessOrEqual(t, countAtRead.Load()-countAtWrite.Load(), int64(4*turnsPerProcessor))
 }
 
 func TestPacedInputArrivesWholeAlsoAfterItsListenerHasClosed(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	listener := listenPaced(t)
+	listener := listenPaced(t, parseOneClient)
 	sent := make([]byte, 2<<20)
 	rand.Read(sent)
 	var transfers, halves sync.WaitGroup

@@ -17,15 +17,15 @@ const maxCallSize = 64 << 10
 type conn struct {
 	*net.TCPConn
 	raw syscall.RawConn
-	// pacer is nil unless reads take turns.
-	pacer atomic.Pointer[PacedListener]
-	// turnBytes may still be read in the current turn, which also ends when the socket is empty.
+	// queue is nil unless reads take turns.
+	queue atomic.Pointer[clientQueue]
+	// turnBytes have been read in the current turn, which also ends when the socket is empty.
 	turnBytes atomic.Int64
 }
 
-func setPacer(socket net.Conn, pacer *PacedListener) {
+func setQueue(socket net.Conn, queue *clientQueue) {
 	if wrapped, isWrapped := socket.(*conn); isWrapped {
-		wrapped.pacer.Store(pacer)
+		wrapped.queue.Store(queue)
 	}
 }
 
@@ -56,16 +56,20 @@ func (c *conn) Read(buffer []byte) (count int, err error) {
 		return 0, nil
 	}
 	var errno syscall.Errno
+	wasEmpty := false
 	err = c.raw.Read(func(socket uintptr) bool {
 		count, errno = transferBytes(syscall.SYS_READ, socket, buffer)
 		if errno == syscall.EAGAIN {
-			c.turnBytes.Store(0)
+			wasEmpty = true
 		}
 		return errno != syscall.EAGAIN
 	})
-	if pacer := c.pacer.Load(); pacer != nil && count > 0 && c.turnBytes.Add(-int64(count)) < 0 {
-		pacer.waitForTurn()
-		c.turnBytes.Store(bytesPerTurn)
+	if queue := c.queue.Load(); queue != nil && count > 0 {
+		if wasEmpty || c.turnBytes.Load() >= bytesPerTurn {
+			queue.waitForTurn(!wasEmpty)
+			c.turnBytes.Store(0)
+		}
+		c.turnBytes.Add(int64(count))
 	}
 	if err == nil && errno == 0 && count == 0 {
 		return 0, io.EOF
