@@ -161,9 +161,10 @@ func (b *batch) proposeBids(ctx context.Context, outcomes []*Outcome, acquired c
 	}
 	var stored, superseded []*Outcome
 	for i, verdict := range verdicts {
-		if verdict == bidlog.VerdictStored {
+		switch verdict {
+		case bidlog.VerdictStored:
 			stored = append(stored, proposed[i])
-		} else if verdict == bidlog.VerdictOvertaken || verdict == bidlog.VerdictIDConflict {
+		case bidlog.VerdictOvertaken, bidlog.VerdictIDConflict:
 			superseded = append(superseded, proposed[i])
 		}
 	}
