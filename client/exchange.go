@@ -35,6 +35,8 @@ type Exchange struct {
 	workers  workerRecords
 	releases releaseBatcher
 	checks   keypool.CheckGroups
+	// checkLoad measures the checking of pairing values and the decryption of their bids.
+	checkLoad loadMeter
 	// replayGateway was the first to complete the watch of the latest round that has asked all gateways.
 	replayGateway atomic.Pointer[endpoint]
 	// authorizations maps a gateway's identity to its latest authorization.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -48,6 +49,8 @@ type bidRange struct {
 type fetcher struct {
 	opening *opening
 	job     job
+	// gateways are the workers of job.
+	gateways []*endpoint
 	// bidCount and byteCount are the largest size that a gateway has reported.
 	bidCount, byteCount uint64
 	// requestedCount is the first index that is in no part.
@@ -60,12 +63,18 @@ type fetcher struct {
 
 func newFetcher(o *opening) *fetcher {
 	config := scheduler.Config{MaxRequestCount: maxFetchRequests, RotatingCount: len(o.gateways)}
-	for _, gateway := range o.gateways {
+	gateways := o.gateways
+	if o.isBacklog {
+		// The first gateways would otherwise send every round that has only a few parts.
+		first := o.target.Round % network.Round(len(gateways))
+		gateways = slices.Concat(gateways[first:], gateways[:first])
+	}
+	for _, gateway := range gateways {
 		profile := o.exchange.workers.getRemoteRecord(gateway).fetchProfiles.getProfile(o.isLive)
 		profile.SetMinDelay(o.exchange.client.distances.getDistance(gateway))
 		config.Profiles = append(config.Profiles, profile)
 	}
-	f := &fetcher{opening: o, early: map[int]bidRange{}}
+	f := &fetcher{opening: o, gateways: gateways, early: map[int]bidRange{}}
 	f.job = job{opening: o, scheduler: scheduler.New(config), urgentMinGain: fetchMinGain, handleError: f.handleError}
 	f.job.scheduler.Start(time.Now())
 	f.job.scheduler.SetSlack(openRoundSlack)
@@ -94,7 +103,7 @@ func (f *fetcher) addParts(ctx context.Context, allowedBytes uint64) {
 		f.requestedCount += count
 		needsCoordinates := f.opening.prepared == nil && f.opening.table.needsCoordinates()
 		f.job.addPart(ctx, int(count*bidSize), func(ctx context.Context, worker int, _ uint32) (func(), error) {
-			gateway := f.opening.gateways[worker]
+			gateway := f.gateways[worker]
 			fetched, err := callWithDuplicates(ctx, f.opening, gateway, fetchDuplicates, func(ctx context.Context) (bidRange, error) {
 				return f.fetchRange(ctx, gateway, firstIndex, int(count), needsCoordinates)
 			})
@@ -176,5 +185,5 @@ func (f *fetcher) handleError(worker int, err error) error {
 			err = markInvalid(err)
 		}
 	}
-	return f.opening.handleGatewayError(f.opening.gateways[worker], err)
+	return f.opening.handleGatewayError(f.gateways[worker], err)
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 )
 
@@ -104,4 +106,16 @@ func TestCoordinatesFollowTheKeySources(t *testing.T) {
 	require.True(t, table.needsCoordinates())
 	appendBids(nil, bytes.Repeat([]byte{7}, 64)...)
 	require.False(t, table.needsCoordinates())
+}
+
+func TestOnlyThePreparedBidsOfTheSameSetSkipTheTree(t *testing.T) {
+	prepared, other := []network.Hash{{1}, {2}}, []network.Hash{{2}, {1}}
+	skipsTree := func(signed, fetched []network.Hash) bool {
+		o := opening{preparedSet: proof.ComputeBidSet(7, prepared), bidSet: &proof.SignedBidSet{BidSet: proof.ComputeBidSet(7, signed)}, table: &bidTable{hashes: fetched}}
+		return o.hasPreparedBids()
+	}
+	require.True(t, skipsTree(prepared, prepared))
+	require.False(t, skipsTree(prepared, other))
+	require.False(t, skipsTree(other, prepared))
+	require.False(t, skipsTree(other, other))
 }

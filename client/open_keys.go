@@ -241,7 +241,8 @@ func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
 		batches := slices.Collect(slices.Chunk(answer.values, keypool.VerifyBatchSize*keypool.ValueSize))
 		d.workers[answer.worker].record.valueCount.Add(uint64(len(answer.values) / keypool.ValueSize))
 		d.decryptions = append(d.decryptions, o.exchange.keyPool.StartJob(ctx, o.getPriority(), len(batches), func(batch int) {
-			first := answer.first + batch*keypool.VerifyBatchSize
+			first, startedAt := answer.first+batch*keypool.VerifyBatchSize, time.Now()
+			defer func() { o.exchange.checkLoad.addWork(time.Since(startedAt)) }()
 			var decrypter bid.Decrypter
 			// After an error some positions have no value, so Verify fails.
 			_ = d.verifier.DeriveKeys(first, batches[batch], answer.worker, func(position int, key bid.Key) bool {

@@ -80,6 +80,8 @@ type opening struct {
 	table   *bidTable
 	// prepared is what an earlier, suspended opening has left, until this one has taken it.
 	prepared *preparedRound
+	// preparedSet is the set with which that opening has compared its bids, or zero.
+	preparedSet proof.BidSet
 	// unwatched lists the gateways that have not been asked about the round.
 	unwatched []*endpoint
 	// bidSet is the first that a gateway has signed, and evidence the first that has an anchor, if any.
@@ -109,7 +111,9 @@ func newOpening(e *Exchange, scope bidScope, entry *network.ScheduleEntry, round
 	o.isLive = time.Since(o.triggerTime) < time.Second
 	o.isBacklog = !o.isLive && throttle.isPipelined && !e.client.triggers.isOverdueOnlyLocally(e.client.genesis, o.keyRound)
 	throttle.isLive.Store(o.isLive)
-	o.prepared, throttle.prepared = throttle.prepared, nil
+	if o.prepared, throttle.prepared = throttle.prepared, nil; o.prepared != nil {
+		o.preparedSet = o.prepared.set
+	}
 	if o.isLive {
 		e.client.distances.requestMeasurement()
 	}
@@ -271,7 +275,10 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 func (o *opening) checkBids(ctx context.Context) {
 	bids := newDecryptedBids(o.table)
 	o.sendEvent(ctx, func() error { o.bids = bids; return nil })
-	err := o.compareBidSet(o.table.buildTree())
+	var err error
+	if !o.hasPreparedBids() {
+		err = o.compareBidSet(o.table.buildTree())
+	}
 	o.sendEvent(ctx, func() error { o.isChecked = err == nil; return err })
 }
 

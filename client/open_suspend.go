@@ -18,7 +18,7 @@ var errSuspended = errors.New("the opening is suspended until its turn")
 
 // preparedRound is what OpenRounds keeps of a closed round during an outage, in place of its opening.
 //
-// It is only a cache. The next opening watches the round and compares its bids with the signed set like any other.
+// It is only a cache. The next opening watches the round and compares the hashes of its bids with the signed set like any other.
 // It takes bids only if that set is still the same, and keys only for the same encapsulations.
 type preparedRound struct {
 	set proof.BidSet
@@ -75,6 +75,17 @@ func (o *opening) resumeBids() bool {
 	}
 	o.prepared.freeBids()
 	return true
+}
+
+// hasPreparedBids reports whether the table has the bids that the suspended opening has compared with the same set.
+// Their order hash shows that at a small part of the cost of the tree.
+func (o *opening) hasPreparedBids() bool {
+	if o.preparedSet != o.bidSet.BidSet {
+		return false
+	}
+	var order proof.OrderHasher
+	order.AddHashes(o.table.hashes...)
+	return order.Sum() == o.preparedSet.OrderHash
 }
 
 // resumeKeys gives the deriver the work of a prepared round, and reports whether the deriver may continue.

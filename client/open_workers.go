@@ -23,6 +23,8 @@ const (
 	initialRemoteSpeed = 8 * kernelCoreSpeed
 	// checkCost is the client's time for checking a value and decrypting its bid, in units of its own pairings.
 	checkCost = 0.05
+	// Checks are about 40% of a client's work in a backlog. Once they take maxBacklogCheckLoad of its threads, its own pairings would add little.
+	maxBacklogCheckLoad = 0.2
 )
 
 // keyWorker computes pairing values of one round.
@@ -89,6 +91,8 @@ func (d *deriver) updateGatewayWorkers() {
 func (d *deriver) updateLocalWorker() {
 	o := d.opening
 	isBusy := o.roundKey.Get() != nil && o.exchange.keyPool.HasTasksBefore(o.getPriority().ForOwnPairings(0))
+	// The values of a backlog arrive in bursts, so the queue is often empty although the cores are not idle.
+	isBusy = isBusy || o.isBacklog && o.exchange.checkLoad.getThreadCount() > maxBacklogCheckLoad*float64(keypool.CountClientThreads())
 	d.job.scheduler.SetEnabled(len(d.workers)-1, !isBusy)
 }
 
