@@ -82,6 +82,8 @@ Three or five steps at a time cost more by this count. The loop also needs no in
 | `avx512` | 166 / 216 | 151 / 189 | 0.91 |
 | `avx2` | 219 / 346 | 199 / 312 | 0.91 |
 
+In the openers' profiles of a closing round on Zen 5, the Miller loop fell from 0.65 to 0.48 times the unchanged final exponentiation. That is 10% of a pairing.
+
 The polynomials take 0.61 ms for each round key, against 0.21 ms for the lines. So a worker gains from about 35 values of a round on, and a smaller round opens up to 0.4 ms later.
 In a backlog on separate machines they were 3% of an opener's CPU time. Both forms are now computed on first use, so an empty round pays for neither.
 Computing the polynomials in the lanes would save a third of that time, by estimate.
@@ -101,8 +103,8 @@ I had expected 18% and 8% from the two squarings. Longer sums cost almost what t
 | Counted and not built | Why not |
 |---|---|
 | The β-Weil pairing, which has four Miller loops with shared squarings and no hard part. Scaling the round key would give the same value | About 9,100 P and 4,400 R, the same as now. Its two loops over `U` could be precomputed, which saves a third after the trigger, but takes 25 kB per bid |
-| Compression in the lanes | 2% of an opener's profile on Zen 5 |
-| Inversions shared by 32 points | 1.4% of it, for tasks of twice the length |
+| Compression in the lanes | Conversion and compression are 3.3% of an opener's profile on Zen 5, and a fifth of that would remain |
+| Inversions shared by 32 points | 1.7% of it, for tasks of twice the length |
 
 ## What stands in the way
 
