@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/client/evidence"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -23,8 +24,15 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// maxSmallRoundBids bounds the rounds that wait in memory beside their exports: 32 of them hold at most 530 MB of bids and payloads.
-const maxSmallRoundBids = 500
+// These bound the rounds that wait in memory beside their exports: 32 of them hold at most 530 MB of bids and payloads.
+const (
+	maxSmallRoundBids = 500
+	// A round that is late by backlogAge may have more bids, up to maxBacklogRoundBytes.
+	backlogAge           = time.Second
+	maxBacklogRoundBytes = 16 << 20
+	// A sealed bid is padded to at most twice its payload, and its other fields and its result take at most openedBidOverhead.
+	openedBidOverhead = 1 << 10
+)
 
 // delivery decides when the cursor passes a round.
 type delivery interface {
@@ -250,7 +258,7 @@ func (r *roundStream) deliverRounds(service *serviceExchange, first network.Roun
 	return openError
 }
 
-// queueRounds starts the exports of small rounds ahead of their turn, because each mostly waits for its proof and its syncs.
+// queueRounds starts the exports of small rounds, and of most in a backlog, ahead of their turn, because each mostly waits for its proof and its syncs.
 // Any other round is delivered before the next one is taken, and is printed before its export competes for the cores.
 func (r *roundStream) queueRounds(ctx context.Context, rounds iter.Seq2[*client.EarlyRound, error], queue chan<- queuedRound, tasks *sync.WaitGroup) error {
 	for opened, err := range rounds {
@@ -271,7 +279,7 @@ func (r *roundStream) queueRounds(ctx context.Context, rounds iter.Seq2[*client.
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if r.exports != nil && len(opened.Bids) <= maxSmallRoundBids {
+		if r.exports != nil && mayExportAhead(opened.Bids, time.Since(r.genesis.GetTriggerTime(opened.Release.Round))) {
 			tasks.Go(func() { _ = queued.saveExport() }) // deliverRound gets the error.
 		} else {
 			select {
@@ -284,6 +292,21 @@ func (r *roundStream) queueRounds(ctx context.Context, rounds iter.Seq2[*client.
 		}
 	}
 	return nil
+}
+
+// mayExportAhead takes the time since the trigger of the round that has bids.
+func mayExportAhead(bids []client.OpenedBid, age time.Duration) bool {
+	if len(bids) <= maxSmallRoundBids || age < backlogAge {
+		return len(bids) <= maxSmallRoundBids
+	}
+	byteCount := 0
+	for index := range bids {
+		// The size of an invalid bid is not known.
+		if byteCount += openedBidOverhead + 2*len(bids[index].Payload); bids[index].Invalid {
+			byteCount += bid.MaxPayloadSize
+		}
+	}
+	return byteCount <= maxBacklogRoundBytes
 }
 
 func (r *roundStream) deliverRound(queued queuedRound) error {
