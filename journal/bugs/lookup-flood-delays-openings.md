@@ -1,13 +1,13 @@
 # A flood of lookups delays openings
 
-Open. It breaks [promise 8](../../docs/promises.md#8-a-released-round-opens-within-3-s).
+It broke [promise 8](../../docs/promises.md#8-a-released-round-opens-within-3-s). The openings are fixed, but a flood still costs anchors.
 
 **How it shows.** A client of c8ecc101 calls `GetInclusion` for every bid that is unanswered at its trigger. In an overload those calls fill the gateways' cores, more bids become late, and
 the calls multiply. This version's Go SDK shares one list of hashes per round instead, and three runs of a similar load with it had no violation.
 
 **Cause.** Admission limits the CPU time of bids, and nothing limits that of lookups. In two collapsed runs, `GetInclusion` took 35 and 39% of the gateways' samples, and `SubmitBids` 1%.
 
-**The attempt.** While a gateway's cores lacked idle time, every call of `BidService` but `SubmitBids` waited for its turn at 500 a second and core. A call whose turn was over 1 s away was refused after 1 s.
+**The first attempt.** While a gateway's cores lacked idle time, every call of `BidService` but `SubmitBids` waited for its turn at 500 a second and core. A call whose turn was over 1 s away was refused after 1 s.
 
 Three gateways with one core each, four keypers and a period of 100 ms, on an otherwise idle machine. Four c8ecc101 generators sent 12,000 bids/s for 4 s, and then 75,000 for 5 s. The runs alternated:
 
@@ -24,4 +24,20 @@ CPU before any handler can refuse it, and the client repeats a call that waits. 
 | Cache the signed root and the proofs' upper levels | At most the handler's 39%, which the attempt had removed already |
 | Stop reading a connection that has exceeded its share of lookups | The only option that also saves the server's work. But a client opens another connection once 2,048 calls wait, and that is read until its first handler runs. The share must therefore be per address, without stalling the traders behind one proxy |
 
-Until then, a reverse proxy's rate limit on `GetInclusion` or upgraded clients avoid the trigger. Neither the proxy nor a deliberate flood was tested.
+**The fix** needs no share. While the process has other work, [connections read in turns](../single-bid-requests.md), and the peers' and the exchange's connections take none. So the flood waits in its sockets, and gets the time that is left.
+
+One gateway on one core of a shared machine, a period of 100 ms and a margin of 50, 300 bids/s, and `OpenRounds`. 500 connections of one address send 12,000 `GetInclusion` calls a second, for 3 s of a run of 6.
+
+| | Slowest opening, ms | Anchored, of 60 | Bids acknowledged, of about 1,800 |
+|---|---|---|---|
+| Unchanged, three runs | 6,490, 6,433, 6,576 | 10, 11, 11 | 324, 372, 434 |
+| Turns of 256 bytes, equal between addresses, alternating with those | 280, 374, 364 | 52, 50, 49 | 1,725, 1,711, 1,755 |
+| The same with 2 KiB, one run | 497 | 21 | 910 |
+
+Earlier steps had a flood of 4 s from the traders' own address. With turns of 8 KiB in the order of arrival, the slowest opening fell from 15 and 22 s to 0.5 and 0.8, but a turn held 100 lookups and hardly any bid was timely.
+With 256 bytes, and busy connections last, half of the bids were.
+
+**What remains.** The flood cost a sixth of the anchors. A flood from many addresses takes a turn for each. A proxy's connection that has carried one of the exchange's calls takes no turns, so
+a proxy must still limit its clients. The released clients' overload above was not repeated.
+
+**Test.** `rawtcp.TestRequestOvertakesTheInputOfBusyConnections`.
