@@ -75,6 +75,10 @@ The size of a turn and the fairness between addresses came from [floods of looku
 | One inversion for a batch of receipts, or a buffer for reads | About 3% and 2% of the profile |
 
 `venue-traders` at three quarters of its load on one 32-core machine measured only its generator, whose median lag was 0.7 to 4 s with both versions.
-So it is not shown that this removes [its late bids on separate machines](fifth-version-on-separate-machines.md#the-venue-on-zen-3). The SDK's retries and hedges were not measured or changed.
+On separate machines with three generators, one run each, 190,000 of its 1.2 million bids were too late before, and 303,000 with the turns of 8 KiB. Two generators had about one idle core of eight in both, and
+the p99 of their lag was 98 and 1,066 ms. Every gateway had 2.5 to 4.6 idle cores, and its memory was flat. That points to the generators, but does not show it, so [those late bids](fifth-version-on-separate-machines.md#the-venue-on-zen-3) remain open.
+
+The busiest trader sends about 2,800 requests/s on one connection there. On two shared cores, one connection at 3,000/s had all acknowledged with the turns, and 99 to 100% without. At 6,000/s it had 94 and 36%, against 16 and 11%,
+but the generator lagged by 170 ms or more in all but the first of those. The SDK's retries and hedges were not measured or changed.
 
 Tests: `rawtcp.TestRequestOvertakesTheInputOfBusyConnections`, `admission.TestDelayedInputShedsOnlyTheBidsThatMissTheirCutoff`, `admission.TestShedRequestsThatShareAReadGetTheirOwnVerdicts`.
