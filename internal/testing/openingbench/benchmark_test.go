@@ -88,6 +88,15 @@ func BenchmarkOneSite(b *testing.B) {
 	}
 }
 
+// BenchmarkClosingRound opens 500,000 bids among ten rounds a second, beside three openers. Use -benchtime 1x.
+func BenchmarkClosingRound(b *testing.B) {
+	workload{
+		bidCount: 2000, roundCount: 150, openerCount: 3, period: 100 * time.Millisecond, biddingDuration: 300 * time.Millisecond,
+		closeDelay: 160 * time.Millisecond, keyDelay: 10 * time.Millisecond, releaseDelay: 20 * time.Millisecond,
+		closingRound: 150, closingBidCount: 500_000, keyDuration: 100 * time.Microsecond / 8, linkRate: 1e9,
+	}.measureRounds(b)
+}
+
 // BenchmarkRegions has three distant gateways. One opener stands for the client's own cores. Use -benchtime 1x.
 func BenchmarkRegions(b *testing.B) {
 	for _, bidCount := range []int{4000, 14_000} {
@@ -208,14 +217,14 @@ func (m *mockNetwork) startOpener(b *testing.B, server *httptest.Server) client.
 
 // readRound consumes a line of "round stream --json", checks its count of valid bids, and returns
 // the times from the trigger until the SDK had delivered the round and until the line has ended.
-func (load workload) readRound(b *testing.B, output *bufio.Reader) (plaintextMs, printedMs float64) {
+func (load workload) readRound(b *testing.B, output *bufio.Reader, round int) (plaintextMs, printedMs float64) {
 	var header struct {
 		TriggerTime time.Time `json:"trigger_time"`
 		ReceivedAt  time.Time `json:"received_at"`
 	}
 	start, err := output.ReadBytes('[')
 	require.NoError(b, errors.Join(err, json.Unmarshal(append(start, "]}"...), &header)))
-	for range load.bidCount {
+	for range load.getBidCount(round) {
 		object, err := output.ReadSlice('}')
 		if err != nil || !bytes.Contains(object[110:150], []byte(`"ok"`)) {
 			b.Fatalf("expected a valid bid, got %.200q with the error %v", object, err)
@@ -241,7 +250,7 @@ func (load workload) measureRounds(b *testing.B) {
 		output := bufio.NewReaderSize(pipe, 1<<20)
 		plaintextMs, printedMs := make([]float64, load.roundCount), make([]float64, load.roundCount)
 		for index := range load.roundCount {
-			plaintextMs[index], printedMs[index] = load.readRound(b, output)
+			plaintextMs[index], printedMs[index] = load.readRound(b, output, index+1)
 		}
 		require.NoError(b, command.Wait())
 		if load.isBacklog { // Only the last round's latency counts from the end of the outage.
@@ -258,7 +267,7 @@ func (load workload) measureRounds(b *testing.B) {
 			servedCount += float64(count)
 		}
 		b.ReportMetric(float64(slices.Max(servedCounts))/servedCount, "busiest-share")
-		b.ReportMetric(servedCount/float64(load.bidCount*load.roundCount), "fetches/bid")
+		b.ReportMetric(servedCount/float64(load.bidCount*(load.roundCount-1)+load.getBidCount(load.roundCount)), "fetches/bid")
 		b.ReportMetric((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), "cpu-s")
 		b.ReportMetric(0, "ns/op")
 	}
