@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
-	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 )
 
 func TestLaterRoundsShareAByteBudget(t *testing.T) {

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"reflect"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,8 +22,8 @@ const (
 	minReservedBids = 1 << 15
 	// A reserve is renewed when it is less than 1/minReserveHeadroom above the round's size, and is then 1/reserveHeadroom above it.
 	minReserveHeadroom, reserveHeadroom = 16, 4
-	// One write of clearedElementCount elements is short enough for a garbage collection to wait for it.
-	clearedElementCount = 4096
+	// One write of maxClearedBytes is short enough for a garbage collection to wait for it.
+	maxClearedBytes = 256 << 10
 	// valuesField is the number of the field "values" in the answers of gateways and of openers.
 	valuesField = 1
 	valuesTag   = valuesField<<3 | byte(protowire.BytesType)
@@ -30,8 +32,11 @@ const (
 // allocateResident is make, but also causes the page faults.
 func allocateResident[T any](count int) []T {
 	elements := make([]T, count)
-	for chunk := range slices.Chunk(elements, clearedElementCount) {
-		clear(chunk)
+	chunkSize := maxClearedBytes / int(reflect.TypeFor[T]().Size())
+	for chunk := range slices.Chunk(elements, chunkSize) {
+		if clear(chunk); len(chunk) == chunkSize {
+			runtime.Gosched() // No signal preempts clear, so a garbage collection would stop the process until the last chunk.
+		}
 	}
 	return elements
 }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"bytes"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,4 +50,19 @@ func TestALargeRoundReservesItsResultBeforeItsClose(t *testing.T) {
 
 	reserve.arrays.Store(reserved)
 	require.Len(t, reserve.takeArrays(2*finalCount).opened, 2*finalCount, "a round that outgrows the reserve at its close")
+}
+
+func TestReservingMemoryYieldsBetweenWrites(t *testing.T) {
+	const writeCount = 64
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var isDone atomic.Bool
+	go func() {
+		allocateResident[byte](writeCount * maxClearedBytes)
+		isDone.Store(true)
+	}()
+	turnCount := 0
+	for ; !isDone.Load(); turnCount++ {
+		runtime.Gosched()
+	}
+	require.Greater(t, turnCount, writeCount/4)
 }

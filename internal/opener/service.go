@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,14 +20,15 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// maxRoundCount rounds are remembered per key, which covers the lookahead of several clients. A request
-// that waits for the key of a forgotten round stays silent, so its client asks another worker.
+// maxRoundCount rounds are remembered per key, and beyond that only those that have a request.
+// A large round's requests wait from long before its trigger, and would never get the key of a forgotten round.
 const maxRoundCount = 128
 
 // roundEntry connects a round's waiting requests with the call that brings its key.
 type roundEntry struct {
-	target bid.Target
-	key    *keypool.KeyFuture
+	target       bid.Target
+	key          *keypool.KeyFuture
+	requestCount atomic.Int64
 	// mutex keeps concurrent requests from each preparing the key.
 	mutex sync.Mutex
 }
@@ -88,6 +90,8 @@ func (s *service) serveRequest(ctx context.Context, request pairingRequest, fiel
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	entry.requestCount.Add(1)
+	defer entry.requestCount.Add(-1)
 	priority := keypool.NewPriority(entry.target.Round, request.GetIsLive(), keyCount, requestedAt).WithSequence(request.GetSequence())
 	results, err := compute(ctx, priority, records, entry.key.WaitOpener)
 	if err != nil {
@@ -145,9 +149,14 @@ func (s *service) findEntry(caller network.Identity, target bid.Target) *roundEn
 			return entry
 		}
 	}
-	if len(rounds) == maxRoundCount {
-		rounds = slices.Delete(rounds, 0, 1)
-	}
+	excessCount := len(rounds) + 1 - maxRoundCount
+	rounds = slices.DeleteFunc(rounds, func(entry *roundEntry) bool {
+		if excessCount <= 0 || entry.requestCount.Load() > 0 {
+			return false
+		}
+		excessCount--
+		return true
+	})
 	entry := &roundEntry{target: target, key: keypool.NewKeyFuture()}
 	s.rounds[caller] = append(rounds, entry)
 	return entry
