@@ -82,7 +82,12 @@ func (w *worker) runTask(ctx context.Context, task Task, board *BoardCopy) (err 
 		current := w.getCurrentEpoch()
 		task = readLedger(w, func(ledger *Ledger) Task { return ledger.RefreshTask(task, current) })
 		var operation Operation
-		priority.RunLow(w.config.Log, func() { operation, err = board.PlanOperation(task, yield) })
+		if plan := func() { operation, err = board.PlanOperation(task, yield) }; task.IsUrgent {
+			// On busy cores a thread of low priority may wait for seconds, and the keyper has no key share until then.
+			plan()
+		} else {
+			priority.RunLow(w.config.Log, plan)
+		}
 		switch operation := operation.(type) {
 		case FetchEntries:
 			yield()

@@ -102,6 +102,7 @@ var errStorage = errors.New("secret store")
 func (w *worker) runPasses(ctx context.Context, finishPass func(context.Context) error) error {
 	for {
 		err := errors.Join(w.eraseShares(), w.eraseBoards(), w.runTasks(ctx))
+		isTaskFailed, pollInterval := err != nil, PollInterval
 		if finishPass != nil {
 			err = errors.Join(err, finishPass(ctx))
 		}
@@ -110,6 +111,10 @@ func (w *worker) runPasses(ctx context.Context, finishPass func(context.Context)
 		}
 		if err != nil {
 			w.config.Log.Debug("epoch keys will retry", "error", err)
+			pollInterval = RetryDelay
+		}
+		// finishPass fails at each start, before the registry is connected. The first board must not wait for its retry.
+		if isTaskFailed {
 			if !wakeup.Sleep(ctx, RetryDelay) {
 				return nil
 			}
@@ -120,7 +125,7 @@ func (w *worker) runPasses(ctx context.Context, finishPass func(context.Context)
 			return nil
 		case <-w.wake:
 		case <-w.headChanged:
-		case <-time.After(PollInterval):
+		case <-time.After(pollInterval):
 		}
 	}
 }
