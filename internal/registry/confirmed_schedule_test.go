@@ -18,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -434,4 +435,26 @@ func TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry(t *te
 	startNodes(added...)
 	c.WaitUntil("the roster is confirmed", func() bool { return gateway.countServedRosterChanges() == 1 })
 	c.checkTriggersAndProbes(gateway)
+}
+
+// The leader begins to schedule the round of the horizon only when the request for it is sent.
+func TestRoundWithinTheHorizonIsAwaitedBeforeItIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, 20)
+	c.startAll()
+	c.waitForSecondEpoch()
+	// Without a threshold no DKG runs, so only extensions follow.
+	stopNodes(c.keypers[2:]...)
+	gateway := c.gateways[0]
+	lastEntry := gateway.getLastEntry()
+	c.WaitUntil("three extensions", func() bool { return gateway.getLastEntry().Assignment.Index >= lastEntry.Assignment.Index+3 })
+	for range 20 {
+		round, start := schedule.GetHorizon(c.Genesis, c.Genesis.GetTriggerTime(gateway.getTriggeredRound())), time.Now()
+		if _, err := gateway.fetchAssignment(round); connect.CodeOf(err) == connect.CodeOutOfRange {
+			require.GreaterOrEqual(t, time.Since(start), time.Second, "round %d was refused at once", round)
+		}
+		c.WaitUntil("a trigger", func() bool {
+			return schedule.GetHorizon(c.Genesis, c.Genesis.GetTriggerTime(gateway.getTriggeredRound())) > round
+		})
+	}
 }

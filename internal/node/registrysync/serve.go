@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
@@ -20,6 +21,9 @@ import (
 
 // lookupTimeout bounds a client's wait for an entry that the node has to fetch, or for the registry's confirmation.
 const lookupTimeout = 2 * time.Second
+
+// extensionTimeout leaves the other half of lookupTimeout to the confirmation.
+const extensionTimeout = lookupTimeout / 2
 
 func encodeChangesAfter(chain *network.Chain, version uint64) []*tuvalov1.RosterChange {
 	changes := chain.GetChangesAfter(version)
@@ -117,6 +121,20 @@ func (s scheduleService) GetRosterChanges(
 	return connect.NewResponse(&tuvalov1.GetRosterChangesResponse{Changes: confirmed.encodeChangesAfter(version)}), nil
 }
 
+// waitForExtension waits up to extensionTimeout for round if its assignment is due, so that a busy registry refuses no such round.
+func (f *Follower) waitForExtension(ctx context.Context, round network.Round) {
+	genesis, triggered := f.config.Chain.Genesis, f.getTriggeredRound()
+	if triggered == 0 || round > schedule.GetHorizon(genesis, genesis.GetTriggerTime(triggered)) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, extensionTimeout)
+	defer cancel()
+	f.waitForProgress(ctx, func() bool {
+		_, last := f.GetScheduledRange()
+		return last == 0 || round <= last
+	})
+}
+
 func (s scheduleService) GetAssignment(
 	ctx context.Context,
 	request *connect.Request[tuvalov1.GetAssignmentRequest],
@@ -133,6 +151,7 @@ func (s scheduleService) GetAssignment(
 		if _, last = s.follower.GetScheduledRange(); err != nil && round > last {
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm that the schedule ends at round %d: %w", last, err))
 		}
+		s.follower.waitForExtension(ctx, round)
 	}
 	entry, err := s.follower.GetConfirmedSchedule().FetchEntry(ctx, round)
 	switch {

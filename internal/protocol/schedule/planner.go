@@ -90,6 +90,11 @@ func getExtensionLeadTime(genesis *network.Genesis) time.Duration {
 	return min(getEpochDuration(genesis)/4, extensionLeadTime)
 }
 
+// GetHorizon returns the last round that the leader has scheduled, or is scheduling, at now.
+func GetHorizon(genesis *network.Genesis, now time.Time) network.Round {
+	return genesis.GetDueRound(now.Add(getExtensionLeadTime(genesis))) + network.Round(genesis.EpochRounds)
+}
+
 // getSlack returns the time until fewer than epochCount epochs' worth of rounds
 // are scheduled beyond the due round. It is negative once that is the case.
 func getSlack(s *State, now time.Time, epochCount uint64) time.Duration {
@@ -127,12 +132,11 @@ func (p *Planner) planAssignment(s *State, observation Observation) *peerpb.Regi
 		}
 		epoch, last = board.GetSession().GetEpoch(), max(first-1, due)+length
 	case s.IsExtensionDue(now):
+		// It takes every step that is due, because a busy registry needs longer for an extension than a short step lasts.
+		// It ends where single steps would, so a registry that loses it gives none of its rounds to a new epoch.
 		step := max(length/10, 1)
-		if last = scheduled + step; scheduled < due+length/2 {
-			// It ends where the steps would, so a registry that loses it gives none of its rounds to a new epoch.
-			missingCount := genesis.GetDueRound(now.Add(getExtensionLeadTime(genesis))) + length - scheduled
-			last = scheduled + (missingCount+step-1)/step*step
-		}
+		missingCount := GetHorizon(genesis, now) - scheduled
+		last = scheduled + (missingCount+step-1)/step*step
 	default:
 		return nil
 	}

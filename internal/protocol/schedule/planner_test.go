@@ -217,3 +217,15 @@ func TestShortEpochKeepsItsHorizonDespiteADeliveryDelay(t *testing.T) {
 		require.GreaterOrEqual(t, last, d.Genesis.GetDueRound(d.getNow().Add(deliveryDelay))+epochRounds)
 	})
 }
+
+// A busy registry may take longer to commit and sign an extension than its step lasts.
+func TestSlowRegistryRestoresTheHorizonWithEachExtension(t *testing.T) {
+	d := newDriver(t, 20, 1)
+	d.run(4*time.Second, nil)
+	d.connectedCount, d.answeringCount = 2, 2
+	for range 30 {
+		d.uptime += 3 * d.Genesis.GetPeriod()
+		d.run(stepDuration, nil)
+		require.GreaterOrEqual(t, d.getHorizon(), 20)
+	}
+}
