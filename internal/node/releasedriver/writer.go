@@ -3,8 +3,6 @@ package releasedriver
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -59,21 +57,23 @@ func (w *writer) run(ctx context.Context) error {
 
 // saveRecords saves the unsaved releases. With waitsForTimestamp, it leaves those that still lack the time to attest.
 func (w *writer) saveRecords(waitsForTimestamp bool) error {
+	var pending []roundlog.Record
 	w.store.mutex.RLock()
-	pending := slices.Collect(maps.Values(w.store.unsaved))
+	// Releases behind a gap get no time, and range sync must not pause for them: it may have to fill that gap.
+	waitsForTimestamp = waitsForTimestamp && len(w.store.unsaved) <= syncPauseRecords
+	for _, record := range w.store.unsaved {
+		if record.HeldAtMillis != 0 || !waitsForTimestamp {
+			pending = append(pending, record)
+		}
+	}
 	w.store.mutex.RUnlock()
 	if len(pending) == 0 {
 		return nil
 	}
-	// Releases behind a gap get no time, and range sync must not pause for them: it may have to fill that gap.
-	waitsForTimestamp = waitsForTimestamp && len(pending) <= syncPauseRecords
 	var records []roundlog.Record
 	var attested, unattested []network.Round
 	var entryError error
 	for _, record := range pending {
-		if record.HeldAtMillis == 0 && waitsForTimestamp {
-			continue
-		}
 		own, err := w.attester.findDuty(record.Release.Round)
 		if err != nil {
 			// The entry has left the cache and is being fetched again. The release

@@ -117,7 +117,7 @@ func (m *Machine) verifyClaims(now time.Time, stage Stage) {
 			continue
 		}
 		state.claims = slices.DeleteFunc(state.claims, func(candidate claim) bool {
-			return candidate.sender.ignoreClaimsUntil.After(now) || (state.key != nil && (candidate.Stage == StageKey || candidate.Key != *state.key))
+			return candidate.sender.ignoreClaimsUntil.After(now) || state.key != nil && candidate.Key != *state.key
 		})
 		if len(state.claims) > 0 {
 			batch = append(batch, state)

@@ -104,7 +104,7 @@ func (m *Machine) combineOwnRounds(now time.Time) {
 	}
 	for stage, batch := range batches {
 		delay := combineBatchDelay
-		if Stage(stage) == StageSignature && len(m.rounds) >= minSharedBacklog && !m.backlog.isWindowFull {
+		if Stage(stage) == StageSignature && !m.mayDoSpareWork(now) {
 			delay = longBacklogReleaseDelay
 		}
 		if len(batch) > 0 && m.hasIdleWorker() && (!awaitsShares[stage] || m.isDue(now, batch[0].state.stages[stage].combineAt.Add(delay))) {

@@ -61,7 +61,11 @@ func TestBadKeyperDelaysALongBacklogLittleMoreThanAnAbsentOne(t *testing.T) {
 		"lies":                       releasetest.Lie,
 		"withholds shares":           func(message *release.Message) *release.Message { message.Shares = nil; return message },
 		"withholds signature shares": withholdSignatureShares,
-		"withholds values":           withholdValues,
+		"sends only heartbeats":      withholdValues,
+		"withholds releases": func(message *release.Message) *release.Message {
+			message.Values = slices.DeleteFunc(message.Values, func(value release.Value) bool { return value.Stage == release.StageSignature })
+			return message
+		},
 		"claims false releases": func(message *release.Message) *release.Message {
 			for _, value := range slices.Clone(message.Values[:min(len(message.Values), 100)]) {
 				message.Values = append(message.Values, release.Value{Round: value.Round + 8, Stage: release.StageSignature, Key: value.Key})
@@ -119,5 +123,50 @@ func TestKeyperDatesABacklogByTheArrivalOfItsValidReleases(t *testing.T) {
 		servedAt = slices.MaxFunc([]time.Time{servedAt, gateway.ReleasedAt[round]}, time.Time.Compare)
 		require.False(t, dates[round].Before(existedAt), "round %d is dated before its release", round)
 		require.Less(t, dates[round].Sub(servedAt), 500*time.Millisecond, "round %d", round)
+	}
+}
+
+// The keypers hear the returning one at different times, and meanwhile triggers evict the rounds that they have not confirmed.
+func TestRequestsThatPrecedeTheConfirmationOfALongBacklogNeedNoRepeat(t *testing.T) {
+	t.Parallel()
+	cluster := releasetest.NewCluster(t, releasetest.Options{
+		NodeCount: 5, GatewayCount: 1, EpochRounds: 36000, Period: 100 * time.Millisecond, Seed: 1,
+		GetCommittee: func(network.Epoch) (uint64, int, int, int) { return 0, 0, 4, 3 },
+	})
+	early, late, returning := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	stopNodes(cluster.Nodes[2:4], true)
+	cluster.Run(150 * time.Second)
+	heardAt := cluster.GetNow().Add(400 * time.Millisecond)
+	cluster.GetDelay = func(from, to *releasetest.Node) time.Duration {
+		if from == returning && to == late {
+			return max(heardAt.Sub(cluster.GetNow()), time.Millisecond)
+		}
+		return time.Millisecond
+	}
+	requested, repeatCount := map[release.ShareRequest]bool{}, 0
+	early.OnOutput = func(output *release.Output) {
+		for _, envelope := range output.Messages {
+			for _, request := range envelope.Message.Requests {
+				if envelope.To == late.Identity && request.Stage == release.StageSignature && request.Round > 1100 {
+					if requested[request] {
+						repeatCount++
+					}
+					requested[request] = true
+				}
+			}
+		}
+	}
+	returning.Start()
+	runUntilReleased(t, cluster, cluster.Nodes[4])
+	require.NotEmpty(t, requested)
+	require.Zero(t, repeatCount)
+}
+
+func TestReturningKeyperSignsTheFirstRoundsBeforeItComputesTheLastKeyShares(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startLongBacklog(t, 1)
+	for first := cluster.Trigger - longBacklogRounds + 1; gateway.Machine.GetReleasedThrough() < first; {
+		cluster.Run(10 * time.Millisecond)
+		require.Less(t, cluster.Nodes[10].Model.Counts.ComputeKeyShare, longBacklogRounds*9/10)
 	}
 }

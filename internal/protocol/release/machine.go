@@ -292,9 +292,10 @@ func (m *Machine) Flush(now time.Time) Output {
 	// The workers go first to what other nodes wait for.
 	m.combineOwnRounds(now)
 	m.loadKeyShares(now)
-	m.computeKeyShares(now)
+	m.computeKeyShares(now, m.isKeyShareUrgent)
 	m.signKeys(now)
 	m.verifyClaims(now, StageKey)
+	m.computeKeyShares(now, func(*roundState) bool { return true })
 	m.verifyClaims(now, StageSignature)
 	m.backlog.isBehind = !m.hasIdleWorker()
 	m.sweepRounds(now)
@@ -321,7 +322,7 @@ func (m *Machine) sweepRounds(now time.Time) {
 		if state.round > m.trigger {
 			break
 		}
-		m.takeOverLateKey(now, state)
+		m.takeOverLateRound(now, state)
 		if !state.isOwnBacklogRound() {
 			m.combineShares(now, state)
 			if progress := &state.stages[state.getStage()]; progress.overdue || progress.combining {

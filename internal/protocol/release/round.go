@@ -213,10 +213,15 @@ func (m *Machine) evictRounds() {
 			return state.finished
 		}
 		keptCount++
-		isRequested := len(state.stages[StageKey].requesters) > 0
-		state.finished = keptCount > backlogWindow || keptCount > maxIdleRounds && !isRequested
+		state.finished = keptCount > backlogWindow || keptCount > maxIdleRounds && state.isIdle()
 		return state.finished
 	})
+}
+
+// isIdle reports whether no peer is known to work on the round. Peers that hear a returning
+// keyper first begin before this node confirms the round, and repeat nothing until a stall.
+func (s *roundState) isIdle() bool {
+	return s.key == nil && !s.hasClaims() && len(s.stages[StageKey].requesters) == 0 && len(s.stages[StageSignature].requesters) == 0
 }
 
 func (m *Machine) addShare(from network.Identity, share RoundShare) {
@@ -238,6 +243,8 @@ func (m *Machine) setKey(now time.Time, state *roundState, key network.G2) {
 	}
 	state.stages[StageSignature].statement = m.config.Backend.NewStatement(state.entry.Epoch, state.round, &key)
 	state.stages[StageKey].slots = nil
+	// A remaining claim then stands for the release, and keeps spare members from signing.
+	state.claims = slices.DeleteFunc(state.claims, func(other claim) bool { return other.Stage == StageKey })
 	if state.divided {
 		// The node no longer computes its key share, for which these wait.
 		for _, requester := range state.stages[StageKey].requesters {
