@@ -168,7 +168,7 @@ func (d *deriver) sharesCheck() bool {
 func (d *deriver) addParts(ctx context.Context, isDue, hasAllBids bool) {
 	o := d.opening
 	// Only with its key does a round of a backlog see the workers' queues.
-	if o.isBacklog && o.roundKey.Get() == nil {
+	if o.roundKey.Get() == nil && (o.isBacklog || o.getRequestDelay() > 0) {
 		return
 	}
 	// Once the key is out, a partial part waits only for bids that are on their way.

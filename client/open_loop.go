@@ -22,6 +22,8 @@ const (
 	// A round is urgent until urgentDuration after its trigger time. Its keys then go before
 	// those of other rounds, and small gains justify requesting a part twice.
 	urgentDuration = 5 * time.Second
+	// An opener of the previous release forgets a round after 128 others, and its waiting requests then stay silent.
+	maxRequestLeadRounds = 64
 	// leafBatchSize hashes at a time enter the Merkle tree before the close, which leaves only its inner nodes for after it.
 	leafBatchSize = 1 << 16
 	// overdueInterval is how often a round that is past its trigger time follows roster changes and reports its errors.
@@ -134,6 +136,11 @@ func (o *opening) getPreparationDelay() time.Duration {
 	return min(period/3, stagingLead) - sinceTrigger
 }
 
+// getRequestDelay returns the time for which a far round requests no pairing values.
+func (o *opening) getRequestDelay() time.Duration {
+	return o.estimateTimeUntilDue() - maxRequestLeadRounds*o.exchange.client.genesis.GetPeriod()
+}
+
 // isDue reports whether waiting for more bids, to make larger requests, could delay the round.
 func (o *opening) isDue() bool {
 	return o.roundKey.Get() != nil || time.Until(o.triggerTime) <= stagingLead
@@ -242,6 +249,9 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 	timeout := min(o.deriver.job.sendRequests(), o.fetcher.job.sendRequests())
 	if untilStaging := time.Until(o.triggerTime) - stagingLead; untilStaging > 0 {
 		timeout = min(timeout, untilStaging)
+	}
+	if delay := o.getRequestDelay(); delay > 0 && allowed.mayDeriveKeys {
+		timeout = min(timeout, delay)
 	}
 	if !hasAllBids && !o.isChecking && len(o.table.hashes)-o.table.leafCount >= leafBatchSize {
 		o.isChecking = true

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -30,4 +31,22 @@ func TestFastClockMakesNoRoundOverdue(t *testing.T) {
 	require.Empty(t, warnings.String())
 	expireTimer(2)
 	require.Contains(t, warnings.String(), "overdue")
+}
+
+func TestAFarRoundRequestsNoValuesThatAnOlderOpenerWouldForget(t *testing.T) {
+	fixture := networktest.New(t, networktest.Options{Period: time.Minute, EpochRounds: 1000, GenesisTime: time.Now().Truncate(time.Second)})
+	c, err := New(fixture.Genesis, Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	exchange, err := c.NewExchange(fixture.ExchangeKey)
+	require.NoError(t, err)
+	countRequested := func(round network.Round) int {
+		o := newOpening(exchange, c.selectRounds(), fixture.GetEntry(round), round, c.bulkNodes.getMembers(network.RoleGateway), newThrottle(unlimited))
+		o.table.appendRange(bidRange{data: make([]byte, bid.MinSealedSize), sizes: []uint32{uint32(bid.MinSealedSize)}})
+		o.deriver.addedCount, o.fetcher.bidCount = 1, 1
+		o.deriver.addParts(t.Context(), true, true)
+		return o.deriver.requestedCount
+	}
+	require.Equal(t, 1, countRequested(maxRequestLeadRounds-10))
+	require.Zero(t, countRequested(128))
 }
