@@ -27,7 +27,9 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [pairing-tuning](pairing-tuning.md) | Tuning that kernel, and its roofline | In part: shared inversions, by [opening-timeline](opening-timeline.md) |
 | [pairing-avx2](pairing-avx2.md) | The AVX2 kernel | |
 | [pairing-kernel-choice](pairing-kernel-choice.md) | A kernel for Intel, the roofline in cycles, and decoding few points | |
-| [batch-check](batch-check.md) | Checking the pairings of untrusted workers | |
+| [batch-check](batch-check.md) | Checking the pairings of untrusted workers | Its eight pairings and scalar code, by [cheaper-check](cheaper-check.md) |
+| [cheaper-check](cheaper-check.md) | One pairing, fewer tests and vector decompression in the check after the trigger | |
+| [points-and-miller-functions](points-and-miller-functions.md) | Signed sums as a subgroup check, y coordinates from the gateways, and one polynomial for four Miller steps | |
 
 ## Registry
 
@@ -61,6 +63,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [gateway-refusals](gateway-refusals.md) | Refusals that are true at any gateway | |
 | [intake-speed](intake-speed.md) | Batching probes, signature checks and receipts | |
 | [overload](overload.md) | Shedding load, and limits on bytes | |
+| [single-bid-requests](single-bid-requests.md) | Reading connections in turns, and what a burst of single bids leaves behind | |
 | [intake-beside-pairings](intake-beside-pairings.md) | The acknowledgement tail at 90,000 bids/s, and after a start | In part: the number of threads, by [frequent-rounds](frequent-rounds.md) |
 | [trader-changes](trader-changes.md) | Enrolments that arrive late | |
 | [gateway-latency](gateway-latency.md) | Thread priorities and message counts at a gateway | In part: the SDK's stripes, by [opening-scheduler](opening-scheduler.md) |
@@ -278,6 +281,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Any reader could sign an archive and stop all expiry](bugs/any-reader-signed-archives-and-added-consumers.md)
 - [An archive forgot its encryption after an early crash](bugs/archive-forgot-its-encryption.md)
 - [The archiver removed the rosters from its head](bugs/archive-head-lost-its-rosters.md)
+- [A query of the archive lacked an auction whose command was delayed](bugs/archive-lacked-a-delayed-auction.md)
 - [The archive's readers gave incomplete answers with status 0](bugs/archive-readers-hid-their-gaps.md)
 - [The archiver dropped the opened bids of undecided rounds](bugs/archiver-dropped-undecided-rounds.md)
 - [The archiver passed rounds that its store did not hold](bugs/archiver-passed-rounds-that-its-store-lacked.md)
@@ -310,6 +314,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A first stream skipped the rounds that the gateways held back for a witness](bugs/first-start-without-the-witnesses.md)
 - [A full disk cost new auctions their anchors](bugs/full-disk-stopped-the-auction-log.md)
 - [One full gateway refuses auction bids although a majority has space](bugs/full-follower-refuses-auction-bids.md)
+- [`store verify` and two gauges reported more than they knew](bugs/gauges-and-store-verify-said-too-much.md)
 - [The stream of a halted auction timed out instead of refusing](bugs/halted-auction-stream-timed-out.md)
 - [A halted auction took bids again after its lock](bugs/halted-auction-took-bids-after-its-lock.md)
 - [The HTTP API's receipt of an auction's bid did not verify offline](bugs/http-receipt-of-an-auction-did-not-verify.md)
@@ -401,6 +406,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A market whose disk reserve was used up waited for good](bugs/market-without-disk-reserve.md)
 - [A recovery after a simultaneous restart of the registry marked every scheduled round](bugs/marks-after-a-registry-restart.md)
 - [Metrics and the status waited for a repair or a disk](bugs/metrics-wait-for-a-disk.md)
+- [A missing file of an archive was not written again](bugs/missing-archive-file-was-not-refilled.md)
 - [A change with a misspelt JSON field succeeded](bugs/misspelt-json-field.md)
 - [The deletion of a moved journal went unnoticed](bugs/moved-journal-deletion.md)
 - [A stopped market got no advice if its only data was from before two replacements](bugs/no-advice-after-replacements.md)
@@ -415,6 +421,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [An opened round had other bids after a restore of both groups](bugs/opened-round-changed-after-a-restore.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
 - [In a long outage, one stream exhausted nginx's connections](bugs/outage-exhausts-a-proxy.md)
+- [Overtaken bids did not count against their trader's rate](bugs/overtaken-bids-were-free.md)
 - [One lying keyper's answers could stop a market](bugs/padded-and-replayed-answers.md)
 - [Without a leader, pending auctions block a released one in the same client](bugs/pending-auctions-block-a-released-one.md)
 - [With proof version 2, exports fell ever further behind their stream](bugs/pending-exports-fell-behind.md)
@@ -442,6 +449,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A restored pack was ignored, and then overwritten](bugs/restored-pack-was-ignored.md)
 - [Retired keypers that still ran supplied no lost proof](bugs/retired-keypers-supplied-no-lost-proof.md)
 - [A returning gateway denied a stored bid](bugs/returning-gateway-denied-a-stored-bid.md)
+- [The scrub could be slower than the retention](bugs/scrub-slower-than-the-retention.md)
 - [A bid that a recovery has lost gets a second `received_at`](bugs/second-receipt-time-after-a-recovery.md)
 - [A second restore revived revoked traders](bugs/second-restore-revived-revoked-traders.md)
 - [One reader's short deadline delayed everyone's auction bids](bugs/short-deadline-failed-a-shared-query.md)
