@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/diskfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/dialer"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/rawtcp"
@@ -36,7 +37,7 @@ func NewEnvironment() Environment {
 	tcp := dialer.New(congestion.SelectForLatency)
 	tcp.WrapSockets(rawtcp.Wrap)
 	return Environment{
-		FS:  vfs.Default,
+		FS:  diskfs.FS,
 		Now: time.Now,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return tcp.DialContext(ctx, "tcp", address)
