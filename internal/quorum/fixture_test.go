@@ -205,7 +205,20 @@ func (m testMesh) Call(ctx context.Context, peer network.Identity, _ transport.K
 	} else if serve.(handler) == nil {
 		return nil, transport.ErrUnsupportedKind
 	}
-	return serve.(handler)(ctx, m.self, request)
+	// As on the real mesh, a caller does not wait for a handler that is in an fsync when ctx ends.
+	var response []byte
+	failure := make(chan error, 1)
+	go func() {
+		var err error
+		response, err = serve.(handler)(ctx, m.self, request)
+		failure <- err
+	}()
+	select {
+	case err := <-failure:
+		return response, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // advanceTime moves the bubble's clock.

@@ -34,6 +34,8 @@ type storage struct {
 	// writeSemaphore is full during a write, and guards writeError, which ends all further writes.
 	writeSemaphore chan struct{}
 	writeError     error
+	// syncSemaphore is full during an fsync of log.
+	syncSemaphore chan struct{}
 
 	// mutex is never held during I/O.
 	mutex sync.Mutex
@@ -70,7 +72,8 @@ func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
 
 func openStorage(directory *datadir.Directory) (s *storage, damage []datadir.Damage, err error) {
 	s = &storage{
-		writeDue: make(chan struct{}, 1), syncDue: make(chan struct{}, 1), writeSemaphore: make(chan struct{}, 1),
+		writeDue: make(chan struct{}, 1), syncDue: make(chan struct{}, 1),
+		writeSemaphore: make(chan struct{}, 1), syncSemaphore: make(chan struct{}, 1),
 		table: table{registers: map[Group]map[string][]heldEntry{}},
 	}
 	if s.log, damage, err = appendlog.Open(directory, Subdirectory, s.loadEntry); err != nil {
@@ -141,18 +144,20 @@ func (s *storage) getChangeCount() uint64 {
 	return s.table.changeCount
 }
 
-// waitDurable returns once all changes through changeNumber are synced.
+// waitDurable returns once all changes through changeNumber are synced. It ignores ctx during its own fsync.
 func (s *storage) waitDurable(ctx context.Context, changeNumber uint64, durability Durability) error {
-	for {
+	for hasStartedSync := false; ; hasStartedSync = true {
 		s.mutex.Lock()
 		count, progressed := s.syncedCount, s.progressed.GetChannel()
-		if durability == Synced && changeNumber > s.requestedCount {
-			s.requestedCount = changeNumber
-			wakeup.Signal(s.syncDue)
+		if durability == Synced {
+			s.requestedCount = max(s.requestedCount, changeNumber)
 		}
 		s.mutex.Unlock()
 		if count >= changeNumber {
 			return nil
+		} else if !hasStartedSync {
+			s.startSync()
+			continue
 		}
 		select {
 		case <-progressed:
@@ -160,6 +165,19 @@ func (s *storage) waitDurable(ctx context.Context, changeNumber uint64, durabili
 			return ctx.Err()
 		}
 	}
+}
+
+// startSync saves a thread's wake-up by syncing itself, like writeEntry. It leaves a delay and a failure to runSyncs.
+func (s *storage) startSync() {
+	select {
+	case s.syncSemaphore <- struct{}{}:
+		delay, err := s.syncChanges()
+		if <-s.syncSemaphore; delay == 0 && err == nil {
+			return
+		}
+	default:
+	}
+	wakeup.Signal(s.syncDue)
 }
 
 // getAttachment is a roundlog.AttachmentSource. It returns every entry that the log has not synced.
@@ -180,6 +198,7 @@ func (s *storage) getAttachment() (data []byte, markSynced func()) {
 	return data, func() {
 		s.recordSyncDuration(startedAt)
 		s.raiseCounts(changeCount, &s.syncedCount)
+		wakeup.Signal(s.syncDue)
 	}
 }
 
@@ -222,7 +241,6 @@ func (s *storage) raiseCounts(changeCount uint64, counts ...*uint64) {
 		*count = max(*count, changeCount)
 	}
 	s.progressed.Notify()
-	wakeup.Signal(s.syncDue)
 }
 
 // run writes and syncs in two goroutines, so that a slow fsync delays no write. It syncs once more after ctx has ended.
@@ -238,11 +256,14 @@ func (s *storage) run(ctx context.Context) error {
 			s.writeSemaphore <- struct{}{}
 			err = s.writeChanges()
 			<-s.writeSemaphore
+			wakeup.Signal(s.syncDue)
 		}
 		return err
 	})
 	err := tasks.Wait()
-	s.writeSemaphore <- struct{}{} // It stays full, so that no later writeEntry opens the file again.
+	// They stay full, so that no later call opens the file again.
+	s.writeSemaphore <- struct{}{}
+	s.syncSemaphore <- struct{}{}
 	if err = cmp.Or(err, s.writeError); err == nil {
 		err = s.log.Sync()
 	}
@@ -268,23 +289,35 @@ func (s *storage) writeChanges() error {
 	return s.writeError
 }
 
+// syncChanges requires syncSemaphore. It returns a delay if the changes are to wait for the fsync of a release.
+func (s *storage) syncChanges() (delay time.Duration, _ error) {
+	hasReplacedFiles := s.log.HasReplacedFiles()
+	s.mutex.Lock()
+	writtenCount, isPending := s.writtenCount, s.writtenCount > s.syncedCount
+	if isPending && s.requestedCount <= s.syncedCount {
+		delay = s.policy.getSyncDelay()
+	}
+	s.mutex.Unlock()
+	if (!isPending || delay > 0) && !hasReplacedFiles {
+		return delay, nil
+	}
+	if err := s.syncLog(); err != nil {
+		return 0, err
+	}
+	s.raiseCounts(writtenCount, &s.logSyncedCount, &s.syncedCount)
+	return 0, nil
+}
+
 // runSyncs is a group commit: one fsync covers all that was written during the previous one.
 func (s *storage) runSyncs(ctx context.Context) error {
 	for {
-		hasReplacedFiles := s.log.HasReplacedFiles()
-		s.mutex.Lock()
-		writtenCount, isPending, delay := s.writtenCount, s.writtenCount > s.syncedCount, s.policy.getSyncDelay()
-		if s.requestedCount > s.syncedCount {
-			delay = 0
+		s.syncSemaphore <- struct{}{}
+		delay, err := s.syncChanges()
+		if <-s.syncSemaphore; err != nil {
+			return err
 		}
-		s.mutex.Unlock()
 		var overdue <-chan time.Time
-		if isPending && delay <= 0 || hasReplacedFiles {
-			if err := s.syncLog(); err != nil {
-				return err
-			}
-			s.raiseCounts(writtenCount, &s.logSyncedCount, &s.syncedCount)
-		} else if isPending {
+		if delay > 0 {
 			overdue = time.After(delay)
 		}
 		select {
