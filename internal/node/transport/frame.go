@@ -52,12 +52,16 @@ const (
 	responseQueueLimit = 2 << 20
 )
 
-// frameQueue is a byte-bounded queue with one consumer.
+// frameQueue is a byte-bounded queue, of which one goroutine at a time sends.
 type frameQueue struct {
 	limit int
 	ready chan struct{}
 	// pushedBytes counts what was queued since linkCheck last took it, apart from pings.
 	pushedBytes atomic.Int64
+
+	// sendSemaphore is full during a send, and guards sent.
+	sendSemaphore chan struct{}
+	sent          []frame
 
 	mutex  sync.Mutex
 	frames []frame
@@ -66,7 +70,7 @@ type frameQueue struct {
 }
 
 func newFrameQueue(lane Lane) *frameQueue {
-	queue := &frameQueue{limit: bulkQueueLimit, ready: make(chan struct{}, 1)}
+	queue := &frameQueue{limit: bulkQueueLimit, ready: make(chan struct{}, 1), sendSemaphore: make(chan struct{}, 1)}
 	if lane == Live {
 		queue.limit = liveQueueLimit
 	}
@@ -76,6 +80,26 @@ func newFrameQueue(lane Lane) *frameQueue {
 // push reports false if the queue is full. Frames without a request, response or message are counted
 // apart, so that a ping and a refusal for overload can still be delivered.
 func (q *frameQueue) push(item frame) bool {
+	defer wakeup.Signal(q.ready)
+	return q.addFrame(item)
+}
+
+// pushAndSend is push for a caller that may block. Unless a send is in progress, it saves a thread's wake-up by sending itself.
+func (q *frameQueue) pushAndSend(item frame, conn connection) bool {
+	select {
+	case q.sendSemaphore <- struct{}{}:
+		defer func() { <-q.sendSemaphore }()
+	default:
+		return q.push(item)
+	}
+	accepted := q.addFrame(item)
+	if q.sendQueued(conn) != nil {
+		conn.close()
+	}
+	return accepted
+}
+
+func (q *frameQueue) addFrame(item frame) bool {
 	size := &q.size
 	if item.frameType >= frameError {
 		size = &q.endingSize
@@ -90,8 +114,16 @@ func (q *frameQueue) push(item frame) bool {
 	if accepted && item.frameType != framePing {
 		q.pushedBytes.Add(int64(len(item.payload) + frameHeaderSize))
 	}
-	wakeup.Signal(q.ready)
 	return accepted
+}
+
+// sendQueued requires sendSemaphore.
+func (q *frameQueue) sendQueued(conn connection) error {
+	if q.sent = q.swap(q.sent); len(q.sent) == 0 {
+		return nil
+	}
+	defer clear(q.sent)
+	return conn.send(q.sent)
 }
 
 // swap returns the queued frames and reuses spare as the queue's storage.
@@ -106,13 +138,11 @@ func (q *frameQueue) swap(spare []frame) []frame {
 
 // drainTo sends queued frames until done is closed or the connection fails.
 func (q *frameQueue) drainTo(done <-chan struct{}, conn connection) {
-	var frames []frame
 	for {
-		if frames = q.swap(frames); len(frames) > 0 {
-			if conn.send(frames) != nil {
-				return
-			}
-			continue
+		q.sendSemaphore <- struct{}{}
+		err := q.sendQueued(conn)
+		if <-q.sendSemaphore; err != nil {
+			return
 		}
 		select {
 		case <-done:

@@ -25,6 +25,7 @@ type inbound struct {
 	maxCalls int
 	ctx      context.Context
 	cancel   context.CancelFunc
+	conn     connection
 	queue    *frameQueue
 	handlers sync.WaitGroup
 
@@ -56,7 +57,7 @@ func (p *peer) serve(conn connection, lane Lane) {
 		}
 		defer p.liveInboundCount.Add(-1)
 	}
-	server := &inbound{peer: p, lane: lane, maxCalls: maxReplicaCalls, ctx: ctx, cancel: cancel, queue: newFrameQueue(lane), calls: map[uint32]context.CancelFunc{}}
+	server := &inbound{peer: p, lane: lane, maxCalls: maxReplicaCalls, ctx: ctx, cancel: cancel, conn: conn, queue: newFrameQueue(lane), calls: map[uint32]context.CancelFunc{}}
 	if !isSameGroup(p.Role, p.mesh.config.Role) {
 		server.maxCalls, server.queue.limit = maxActiveCalls, min(server.queue.limit, responseQueueLimit)
 	}
@@ -132,7 +133,7 @@ func (s *inbound) respond(request frame, response []byte, err error) {
 		err = checkResponseSize(request.kind, len(response))
 	}
 	if err == nil {
-		if s.queue.push(frame{frameType: frameResponse, callID: request.callID, payload: response}) {
+		if s.queue.pushAndSend(frame{frameType: frameResponse, callID: request.callID, payload: response}, s.conn) {
 			return
 		}
 		err = errors.New("response dropped: the peer's send queue is full")
