@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -16,8 +18,9 @@ import (
 )
 
 const (
-	// announcementSpacing combines the closes of a backlog.
-	announcementSpacing = 10 * time.Millisecond
+	// announcementSpacing combines the closes of a backlog. The burst keeps a round's attestations and readers from delaying the next close.
+	announcementSpacing    = 10 * time.Millisecond
+	announcementBurstCount = 4
 	// keyperTimeout is how long a caller that accepts an unwitnessed bid set waits for the keypers. It must open within 3 s.
 	keyperTimeout = time.Second
 	// keyperRetryDelay follows a failed call of the keypers, and adds to the opening time after their outage.
@@ -90,7 +93,7 @@ func (a *announcer) run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var awaited *pendingNotice
-	for wakeup.Sleep(ctx, announcementSpacing) {
+	for limiter := rate.NewLimiter(rate.Every(announcementSpacing), announcementBurstCount); wakeup.Sleep(ctx, limiter.Reserve().Delay()); {
 		progressed, attested, copyDue := a.log.WatchProgress(), a.log.WatchAttestations(), a.copyDue.GetChannel()
 		position, next := a.readState()
 		awaited = a.followNotices(awaited, &pendingNotice{position, next})
