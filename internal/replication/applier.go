@@ -3,9 +3,12 @@ package replication
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
@@ -48,7 +51,8 @@ func (a *applier) run() error {
 			last := entries[len(entries)-1]
 			a.witness.raiseApplied(membership.GetGeneration(a.applied.GetMembership()), raftlog.Position{Term: last.GetTerm(), Index: last.GetIndex()})
 			previousTerm := a.applied.GetTerm()
-			if last.GetTerm() == previousTerm { // ListTermStarts has the start of a new term only afterwards.
+			// The witness's record must have the effect of a new term and of a close, so an early confirmation would only be repeated.
+			if last.GetTerm() == previousTerm && !slices.ContainsFunc(entries, isControlEntry) {
 				a.witness.applyStarted.Notify()
 			}
 			if a.applied, results, err = a.store.ApplyEntries(a.ctx, a.applied, entries); err == nil {
@@ -65,6 +69,10 @@ func (a *applier) run() error {
 			return err
 		}
 	}
+}
+
+func isControlEntry(entry *raftpb.Entry) bool {
+	return len(entry.GetData()) <= transport.MaxControlCommandSize
 }
 
 // installSnapshot runs once the log names the new database.

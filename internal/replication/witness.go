@@ -75,7 +75,8 @@ func (g *Group) GetCommitted() Checkpoint { return g.witness.committed.get() }
 // GetApplied is GetCommitted for View alone. A leader's response to a proposal may name an entry that contradicts this node's state.
 func (g *Group) GetApplied() Checkpoint { return g.witness.applied.get() }
 
-// WatchApplyStarts returns a channel that is closed once GetApplied has risen within its term, before those entries are applied.
+// WatchApplyStarts returns a channel that is closed once GetApplied has risen, before those entries are applied.
+// It ignores entries that come with a control command or a new term.
 func (g *Group) WatchApplyStarts() <-chan struct{} { return g.witness.applyStarted.GetChannel() }
 
 // RequireWitness fences the replica until the first call of SetWitnessed. Call it before Run.
