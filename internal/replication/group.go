@@ -119,6 +119,7 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 		self: config.Self, mesh: config.Mesh, access: g.access, publisher: g.publisher, inbox: g.inbox, committed: &g.witness.committed,
 		minRelayedSize: limits.minRelayedSize, isReplicaRunning: func() bool { return g.getReplica() != nil }, stopped: g.stopped,
 		proposals: make(chan *core.Request, maxRequestCount), reads: make(chan *core.Request, maxRequestCount),
+		urgentProposalQueued: make(chan struct{}, 1),
 	}
 	// The gauges read the router from their registration on.
 	g.metrics = newMetrics(g)

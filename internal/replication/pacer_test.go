@@ -65,3 +65,19 @@ func TestAppendIntervalEndsWithTheArrivalOfAProposal(t *testing.T) {
 		}
 	})
 }
+
+func TestUrgentProposalEndsTheAppendInterval(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		leader := c.waitHealthy()
+		var proposals sync.WaitGroup
+		defer proposals.Wait()
+		for range 3 { // The second overlaps the first, so the third waits in an interval.
+			proposals.Go(func() { c.propose(leader, 1) })
+			<-time.After(c.network.delay)
+		}
+		start := time.Now()
+		_, err := c.getGroup(leader).Propose(WithUrgency(c.t.Context()), []byte("urgent"))
+		require.NoError(c.t, err)
+		require.Equal(c.t, 2*c.network.delay, time.Since(start))
+	})
+}

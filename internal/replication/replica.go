@@ -192,6 +192,10 @@ func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 			}
 		case <-r.nextProposal:
 			r.endAppendInterval()
+		case <-router.urgentProposalQueued:
+			if len(router.proposals) > 0 {
+				r.endAppendInterval()
+			}
 		case proposal := <-proposals:
 			r.startEvent().Propose(drainQueue([]*core.Request{proposal}, proposals, maxRequestCount))
 		case read := <-router.reads:

@@ -82,6 +82,13 @@ func WithProposalCheck(ctx context.Context, check func(context.Context) error) c
 	return context.WithValue(ctx, proposalCheckKey{}, check)
 }
 
+type urgencyKey struct{}
+
+// WithUrgency returns a context with which a leader's own proposal ends its append interval. Each such proposal can cost a commit.
+func WithUrgency(ctx context.Context) context.Context {
+	return context.WithValue(ctx, urgencyKey{}, true)
+}
+
 type authorizationKey struct{}
 
 // WithAuthorization returns a context with which Propose forwards authorization, of less than 64 KiB, with its command.

@@ -44,6 +44,7 @@ type router struct {
 	// The replica receives from proposals and reads, and ends each request with answerRequest.
 	proposals, reads            chan *core.Request
 	proposalQueued              wakeup.Broadcast
+	urgentProposalQueued        chan struct{}
 	requestCount, proposalBytes atomic.Int64
 	// recentProposalBytes counts what this node has proposed since the last tick.
 	recentProposalBytes atomic.Uint64
@@ -206,7 +207,9 @@ func (r *router) submitRequest(ctx context.Context, pending *core.Request, onQue
 		r.reads <- pending
 	} else {
 		r.proposals <- pending
-		r.proposalQueued.Notify()
+		if r.proposalQueued.Notify(); ctx.Value(urgencyKey{}) != nil {
+			wakeup.Signal(r.urgentProposalQueued)
+		}
 	}
 	if onQueued != nil {
 		onQueued()

@@ -79,7 +79,7 @@ func ClosesTriggeredRounds(follower *registrysync.Follower, command []byte) bool
 }
 
 func (c *Closer) proposeClose(ctx context.Context, last network.Round) {
-	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	ctx, cancel := context.WithTimeout(replication.WithUrgency(ctx), closeTimeout)
 	defer cancel()
 	c.BeforeClose()
 	var err error

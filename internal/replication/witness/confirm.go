@@ -24,7 +24,7 @@ const (
 	// confirmationSpacing is the least mean time between a gateway's confirmations. Each costs most keypers a call and every
 	// registry node an fsync. It does not exceed core.MinAppendInterval, so a busy leader confirms each append at once.
 	confirmationSpacing = 6 * time.Millisecond
-	// confirmationBurstCount absorbs the jitter of commits, and the second confirmation of a close, which follows its application.
+	// confirmationBurstCount absorbs the jitter of commits, and the append of a close, which waits for no interval.
 	confirmationBurstCount = 3
 )
 
