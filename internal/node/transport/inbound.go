@@ -44,6 +44,11 @@ func (p *peer) serve(conn connection, lane Lane) {
 	p.closeInbound[lane] = cancel
 	p.mutex.Unlock()
 
+	server := &inbound{peer: p, lane: lane, maxCalls: maxReplicaCalls, ctx: ctx, cancel: cancel, conn: conn, queue: newFrameQueue(lane), calls: map[uint32]context.CancelFunc{}}
+	if !isSameGroup(p.Role, p.mesh.config.Role) {
+		server.maxCalls, server.queue.limit = maxActiveCalls, min(server.queue.limit, responseQueueLimit)
+	}
+	defer server.handlers.Wait() // A handler in a hung fsync must not keep this connection in liveInboundCount.
 	if lane == Live {
 		// The peer may have restarted. A ping exposes a half-open outbound connection.
 		if current := p.session.Load(); current != nil {
@@ -57,12 +62,7 @@ func (p *peer) serve(conn connection, lane Lane) {
 		}
 		defer p.liveInboundCount.Add(-1)
 	}
-	server := &inbound{peer: p, lane: lane, maxCalls: maxReplicaCalls, ctx: ctx, cancel: cancel, conn: conn, queue: newFrameQueue(lane), calls: map[uint32]context.CancelFunc{}}
-	if !isSameGroup(p.Role, p.mesh.config.Role) {
-		server.maxCalls, server.queue.limit = maxActiveCalls, min(server.queue.limit, responseQueueLimit)
-	}
 	exchangeFrames(ctx, cancel, conn, server.queue, server.admitFrame, server.dispatch)
-	server.handlers.Wait()
 }
 
 func (s *inbound) admitFrame(header frame, size int) error {
