@@ -81,6 +81,23 @@ Ten of those milliseconds were a sleep that followed each wake-up of the announc
 
 The second also moves the leader's offer to the registry forward, and so leaves more time for the anchor.
 
+## All changes together
+
+e475ff4a alternated with itself plus these changes, on the 32 cores. `venue-steady` ran for 20 s at its devnet scale, without its bursts. Times are in ms, and CPU is per node and round.
+The host withheld 77 s of CPU time in the first run after the changes, and at most 15 s in the others. No run had a violation.
+
+| | Receipt p50 | Its p99 | Cutoff to confirmed close, p50 | Open p99 | Keyper CPU | Registry CPU |
+|---|---|---|---|---|---|---|
+| `peak`, before | 20.4, 18.5, 18.0 | 89, 75, 78 | 25, 26, 23 | 305, 304, 314 | 64, 61, 60 | 167, 163, 159 |
+| After | 17.2, 16.8, 15.9 | 76, 86, 71 | 11, 11, 9 | 321, 311, 276 | 56, 55, 53 | 157, 153, 147 |
+| `venue-steady`, before | 21.1, 20.3, 19.3 | 51, 46, 45 | 24, 24, 24 | 53, 49, 49 | 16, 15, 15 | 34, 34, 32 |
+| After | 27.1, 19.2, 18.0 | 69, 47, 43 | 17, 10, 10 | 75, 52, 48 | 16, 15, 15 | 34, 33, 32 |
+
+So receipts won back about 2 of their 3 ms, and openings nothing that these runs can show. The leader makes 7% more calls of the keypers in `peak`. At ten rounds a second there are 10% more, which use up the keypers' saving.
+About 17 of those 150 calls a second go beyond the confirmations at the registry, probably for readers of proofs, who do not use the leader's notices.
+
+`slow-disk-key-change` passed in both of two full runs, with 1.8 fsyncs a round and a receipt p50 of 654 and 660 ms.
+
 ## What stands in the way
 
 | Idea | Why not |
