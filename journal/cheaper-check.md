@@ -58,7 +58,7 @@ The scalar code takes 3.2 to 4.1 µs without those. It remains as the second opi
 
 **Queues and shards.** Every batch needed every test's mutex, so one preempted thread stopped the others: the client's eight threads ran for 7.3 of 16 seconds.
 A batch now waits in a queue instead. Five mutexes still held 32 threads with AVX2 to 0.64 to 0.74 s for 500,000 bids, no faster than eight threads.
-So a test of wide digits has four shards. They save no CPU time, and may cost up to 1 µs.
+So a test of wide digits has four shards. They save no CPU time, and measured within 0.5 µs of the queues alone. Their gain on 32 threads has not been measured.
 
 ## Dropped
 
