@@ -60,13 +60,14 @@ The other three were switched as above, on a host that withheld much CPU time in
 | | Keyper CPU | Its sleeps a second, last run | Registry CPU | Mean receipt, ms |
 |---|---|---|---|---|
 | None | 96, 93, 80 | 1,290 | 276, 268, 245 | 25.2, 22.2, 15.8 |
-| **An fdatasync releases its processor** | 93, 90, 78 | 1,208 | 250, 241, 220 | 26.5, 25.4, 16.4 |
+| An fdatasync releases its processor | 93, 90, 78 | 1,208 | 250, 241, 220 | 26.5, 25.4, 16.4 |
 | **And the handler syncs itself** | 90, 81, 76 | 1,196 | 246, 244, 211 | 25.3, 22.0, 15.2 |
 | **And sends its response itself** | 91, 81, 71 | 1,065 | 244, 236, 212 | 23.9, 19.3, 14.6 |
 | The last two without the first | 89, 84, 75 | 1,165 | 282, 276, 244 | 24.8, 23.3, 17.8 |
 
 Go's monitor thread polls every 20 µs while a system call holds a processor. By arithmetic we had expected a third of a keyper's cost there. It was a tenth of a registry node, and 3% of a keyper.
-The change calls two functions of the runtime through `go:linkname`, which Go has promised to keep.
+That change, commit 1ca8cf0d, is removed again. It called two private functions of the runtime through `go:linkname` in the path that makes data durable, and receipts gained nothing certain from it.
+The figures of this page's final runs include it.
 
 ### The close
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/diskfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/dialer"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/rawtcp"
@@ -37,7 +36,7 @@ func NewEnvironment() Environment {
 	tcp := dialer.New(congestion.SelectForLatency)
 	tcp.WrapSockets(rawtcp.Wrap)
 	return Environment{
-		FS:  diskfs.FS,
+		FS:  vfs.Default,
 		Now: time.Now,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return tcp.DialContext(ctx, "tcp", address)

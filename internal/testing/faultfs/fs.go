@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/diskfs"
 )
 
 // FS is the real file system with fault switches and an undo journal. Each
@@ -53,7 +51,7 @@ func NewFS(directory string) (*FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &FS{FS: diskfs.FS, journalPath: getJournalPath(absolutePath), inodes: map[uint64]*inodeJournal{}}
+	f := &FS{FS: vfs.Default, journalPath: getJournalPath(absolutePath), inodes: map[uint64]*inodeJournal{}}
 	if err := errors.Join(os.RemoveAll(f.journalPath), os.MkdirAll(f.journalPath, 0o700)); err != nil {
 		return nil, fmt.Errorf("create undo journal: %w", err)
 	}
