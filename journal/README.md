@@ -163,6 +163,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [lost-majority](lost-majority.md) | Rebuilding a group, and incomplete rounds | In part: detecting a rollback, and which rounds are marked, by [generations](generations.md) |
 | [revocations-outside-the-gateways](revocations-outside-the-gateways.md) | Revocations that survive a recovery | |
 | [cost-of-synced-confirmations](cost-of-synced-confirmations.md) | What syncing before each confirmation costs at full size | |
+| [receipt-stages](receipt-stages.md) | A receipt and a close, stage by stage | |
 | [keyper-witness](keyper-witness.md) | Signed registers at the keypers, and no confirmation by a timeout | |
 
 ## Markets
@@ -418,7 +419,9 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
 - [Non-voting gateways raised the number of refusals that ends a call](bugs/non-voting-gateways-in-refusals.md)
 - [Restored gateways of the old version call an upgraded survivor unreachable](bugs/old-version-misses-an-upgraded-survivor.md)
+- [A Go program with two cores opened rounds on one](bugs/one-thread-on-two-cores.md)
 - [An opened round had other bids after a restore of both groups](bugs/opened-round-changed-after-a-restore.md)
+- [An opener forgot a round whose requests were waiting](bugs/opener-forgets-a-waiting-round.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
 - [In a long outage, one stream exhausted nginx's connections](bugs/outage-exhausts-a-proxy.md)
 - [Overtaken bids did not count against their trader's rate](bugs/overtaken-bids-were-free.md)
@@ -449,6 +452,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A restored pack was ignored, and then overwritten](bugs/restored-pack-was-ignored.md)
 - [Retired keypers that still ran supplied no lost proof](bugs/retired-keypers-supplied-no-lost-proof.md)
 - [A returning gateway denied a stored bid](bugs/returning-gateway-denied-a-stored-bid.md)
+- [A client kept a gateway's lowest round trip for life](bugs/round-trip-kept-for-life.md)
 - [The scrub could be slower than the retention](bugs/scrub-slower-than-the-retention.md)
 - [A bid that a recovery has lost gets a second `received_at`](bugs/second-receipt-time-after-a-recovery.md)
 - [A second restore revived revoked traders](bugs/second-restore-revived-revoked-traders.md)
