@@ -87,6 +87,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [gateway-delivery](gateway-delivery.md) | Sending plaintexts, or sealed bids and then keys | In part: the SDK's use of `StreamBidKeys`, by [opening-scheduler](opening-scheduler.md) |
 | [opening-scheduler](opening-scheduler.md) | One scheduler for gateways, openers and the client | |
 | [opening-distance-and-backlog](opening-distance-and-backlog.md) | Opening across regions and after an outage | |
+| [closing-round](closing-round.md) | A closing round of 500,000 bids, and a client on two cores | |
 | [early-plaintexts](early-plaintexts.md) | Plaintexts ahead of the signature | |
 | [large-rounds](large-rounds.md) | The client in a large round and in a backlog | In part: printing, by [opening-timeline](opening-timeline.md) |
 | [opening-timeline](opening-timeline.md) | Where a live round spends its time, and what shortened it | |
