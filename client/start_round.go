@@ -57,6 +57,7 @@ func fetchFirstUnopenedRound(ctx context.Context, gateway *endpoint, networkTime
 
 // FindRoundReleasedAfter is FindRoundDueAfter, but starts with the rounds that were overdue at localTime. It needs no gateway.
 // It asks every node, and takes the median of their word, because any may lie or have been down. The result may be a few rounds earlier.
+// If only nodes of the fifth version answer, which cannot tell, the result is that of FindRoundDueAfter.
 func (c *Client) FindRoundReleasedAfter(ctx context.Context, localTime time.Time) (network.Round, error) {
 	first, networkTime, err := c.convertLocalTime(ctx, localTime)
 	if err != nil {
@@ -67,6 +68,7 @@ func (c *Client) FindRoundReleasedAfter(ctx context.Context, localTime time.Time
 	limitWait := sync.OnceFunc(func() { time.AfterFunc(maxHedgeWait, cancel) })
 	nodes := c.listReleaseNodes(c.genesis.GetDueRound(networkTime))
 	rounds, failures := make([]network.Round, len(nodes)), make([]error, len(nodes))
+	isUnimplemented := func(err error) bool { return connect.CodeOf(err) == connect.CodeUnimplemented }
 	var calls sync.WaitGroup
 	for index := range nodes {
 		calls.Go(func() {
@@ -74,17 +76,20 @@ func (c *Client) FindRoundReleasedAfter(ctx context.Context, localTime time.Time
 			rounds[index], failures[index] = callNodes(ctx, c, plan, func(ctx context.Context, node *endpoint) (network.Round, error) {
 				return fetchFirstUnreleasedRound(ctx, node, networkTime)
 			})
-			if rounds[index] > 0 {
+			if rounds[index] > 0 || isUnimplemented(failures[index]) {
 				limitWait()
 			}
 		})
 	}
 	calls.Wait()
-	if rounds = slices.DeleteFunc(rounds, func(round network.Round) bool { return round == 0 }); len(rounds) == 0 {
+	start := c.genesis.GetDueRound(networkTime) + 1
+	if rounds = slices.DeleteFunc(rounds, func(round network.Round) bool { return round == 0 }); len(rounds) > 0 {
+		slices.Sort(rounds)
+		start = min(start, rounds[(len(rounds)-1)/2])
+	} else if !slices.ContainsFunc(failures, isUnimplemented) {
 		return 0, fmt.Errorf("get the first unreleased round: %w", cmp.Or(append(failures, ErrInvalidAnswer)...))
 	}
-	slices.Sort(rounds)
-	return max(min(rounds[(len(rounds)-1)/2], c.genesis.GetDueRound(networkTime)+1), first), nil
+	return max(start, first), nil
 }
 
 // fetchFirstUnreleasedRound takes a gateway's first unopened round, which is not later.

@@ -15,6 +15,15 @@ A gateway answers with its first unopened round, so a client that reaches only g
 | The highest of three | A liar could still hide them |
 | The median of all that answer within 2 s of the first | Chosen |
 
-**Cost.** A new public call, and one request to each node at such a start. While a node is down, that start takes 2 s longer. If no node has either call, it fails and asks for a round number.
+**Cost.** A new public call, and one request to each node at such a start. While a node is down, that start takes 2 s longer.
 
 **Test.** `markettest.TestWatchThatStartsInAnOutagePrintsTheOverdueReleases`, which failed before.
+
+## A regression beside released nodes
+
+The first form of the fix failed if no node had either call. A model-run tester paused nodes of a511500d for 1.5 s while `round watch` started, and it exited with 1, although it worked with a prompt answer.
+With one of those nodes down, it would have waited for that node for good, because only a round started the limit of 2 s.
+
+Now `unimplemented` starts that limit too. If no node names a round, the result is the first round that was due after the start, as before the fix. Released nodes cannot say more, so beside them the overdue releases are still omitted.
+
+`client.TestFindRoundReleasedAfterReturnsTheDueRoundOfNodesWithoutItsCalls` failed before.
