@@ -24,8 +24,6 @@ type Sequence struct {
 	client    *Client
 	sessionID uint64
 	pathIDs   [2]uint32
-	// storedRound is the argument of SetStoredRound.
-	storedRound network.Round
 
 	mutex sync.Mutex
 	// rounds holds each round's unreleased *Position values, by ascending number.
@@ -49,10 +47,6 @@ func (s *Sequence) SetPathIDs(pathID, resolvedPathID uint32) {
 	}
 }
 
-// SetStoredRound makes FetchProgress record the session under its own ID and its path IDs, as a stored bid for round does.
-// A journal needs that if its bids were stored at another path, or before data format 6. Call it before FetchProgress.
-func (s *Sequence) SetStoredRound(round network.Round) { s.storedRound = round }
-
 // SequenceProgress is what the gateways have stored of a Sequence, in the rounds that have not expired.
 type SequenceProgress struct {
 	// LastNumber is the highest number of a stored bid, or 0.
@@ -66,21 +60,21 @@ func (s *Sequence) FetchProgress(ctx context.Context, trader ed25519.PrivateKey)
 	if err := checkKey(trader); err != nil {
 		return SequenceProgress{}, err
 	}
-	progress, err := s.client.lookUpSession(ctx, trader, s.sessionID, s.storedRound)
+	progress, err := s.client.lookUpSession(ctx, trader, s.sessionID)
 	for _, pathID := range s.pathIDs {
-		if pathID != 0 && err == nil {
+		if pathID != 0 && err == nil && !progress.HasRelatedSession {
 			var alias SequenceProgress
-			alias, err = s.client.lookUpSession(ctx, trader, uint64(pathID)<<32|uint64(uint32(s.sessionID)), s.storedRound)
-			progress.HasRelatedSession = progress.HasRelatedSession || alias.HasRelatedSession
+			alias, err = s.client.lookUpSession(ctx, trader, uint64(pathID)<<32|uint64(uint32(s.sessionID)))
+			progress.HasRelatedSession = alias.HasRelatedSession
 		}
 	}
 	return progress, err
 }
 
-func (c *Client) lookUpSession(ctx context.Context, trader ed25519.PrivateKey, sessionID uint64, storedRound network.Round) (SequenceProgress, error) {
+func (c *Client) lookUpSession(ctx context.Context, trader ed25519.PrivateKey, sessionID uint64) (SequenceProgress, error) {
 	identity := network.GetIdentity(trader)
 	signature := network.Sign(trader, bid.ComputeSessionDigest(c.GetChain().MarketID, identity, sessionID))
-	request := &tuvalov1.LookupSessionRequest{Trader: identity[:], SessionId: sessionID, Signature: signature[:], StoredRound: uint64(storedRound)}
+	request := &tuvalov1.LookupSessionRequest{Trader: identity[:], SessionId: sessionID, Signature: signature[:]}
 	progress, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (SequenceProgress, error) {
 		response, err := gateway.sessions.LookupSession(ctx, connect.NewRequest(request))
 		if connect.CodeOf(err) == connect.CodeUnimplemented {

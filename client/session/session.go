@@ -165,7 +165,6 @@ func Open(connection *client.Client, trader ed25519.PrivateKey, options Options)
 		}
 		s.sequence = connection.NewSequence(s.journal.sessionID)
 		s.sequence.SetPathIDs(pathID, resolvedPathID)
-		s.sequence.SetStoredRound(s.index.findLastStoredRound(s.journal.check.lastNumber))
 	}
 	s.stopPlacing = sync.OnceFunc(func() { close(s.placements) })
 	rounds := roundResolver{client: connection, lastNextRound: s.index.lastNextRound}

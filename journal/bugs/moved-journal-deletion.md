@@ -16,13 +16,24 @@ A bid's position now carries up to two path IDs, for the current path with and w
 
 Cost: command 81 of data format 6 has one more list. A moved, linked or older journal sends up to 10 more bytes with each bid, logs 12, and makes up to two more lookups when it is opened.
 
-## A journal that only repeats old lines
+## Still open: a journal that only repeats old lines
 
-Such a journal stored no bid at its new path, or since the upgrade, so it had told the gateways nothing, and its deletion still doubled every line.
+Such a journal has stored no bid at its new path, or since the upgrade, so it has told the gateways nothing. `TestSession/NoticesADeletionAfterOnlyRepeatedBids` is its expected failure.
 
-The lookup now names the highest round of the journal's bids that have not failed. If the gateways lack the key for that round, they write it with the number 1. So it expires when a stored bid's key would, and an ordinary start writes nothing.
-The write is a form of command 81 that has no effect at a gateway without this fix. Only an enrolled trader causes it, at most 20 times a second at each gateway.
+**A fix that was undone.** In 5c27b4b2 the lookup named the highest round of the journal's bids, and the gateways wrote the missing key with the number 1, by a new form of command 81.
+The wrong guess was that this is compatible because a gateway of e475ff4a, which also has format 6, applies that form as a no-op. That gateway then lacks the key for good, while its peers have it.
+A model-run tester ran one such gateway among three. Even after its upgrade, 2 and 3 of 6 deleted journals passed their check, depending on the gateway that answered.
+
+| Option | Result |
+|---|---|
+| Write the key with a command that e475ff4a applies alike | None exists: it writes these keys only for a newly stored bid |
+| Propose the new form once every member reports support | Nothing then stops a member of the earlier build from returning, and replaying the command as a no-op. Only a format does |
+| Write the key again when a gateway lacks it | The journal that could ask for that has been deleted |
+| Data format 7 | Safe, and the way to restore 5c27b4b2's fix with the next format |
+| Undo it | Chosen. Replicas must not diverge |
+
+`bidlog.TestRecordedAppendWithoutBidsWritesNoKey` failed with that form.
 
 No fix exists for a journal that is moved or upgraded and then deleted without having been used. The gateways and the disk are then exactly as if the trader started a second journal at a new path, which is allowed.
 
-Tests: `bidlog.TestRecordedSessionIsWrittenOnceAndLowersNoNumber`; and `session.TestSession/NoticesADeletionAtEveryPathOfItsJournal`, `NoticesADeletionAfterOnlyRepeatedBids` and `NoticesTheDeletionOfAnEarlierReleasesJournal`, which failed before.
+Tests: `session.TestSession/NoticesADeletionAtEveryPathOfItsJournal` and `NoticesTheDeletionOfAnEarlierReleasesJournal`, which failed before.

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -30,8 +29,6 @@ type bidService struct {
 	trees            *bidtree.Cache
 	anchors          *anchoring.Service
 	getReplicaStatus func() replication.Status
-	// sessionWriteLimiters maps the network.Identity of an enrolled trader to its *rate.Limiter.
-	sessionWriteLimiters sync.Map
 }
 
 func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuvalov1.LookupBidRequest]) (*connect.Response[tuvalov1.LookupBidResponse], error) {

@@ -1,7 +1,6 @@
 package bidlog
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -22,10 +21,8 @@ import (
 // A session has such a key for its own ID, and for each of its Position.PathIDs.
 const (
 	// commandAppendRecorded is a count (4) of pathItem, those items, and the body of a commandAppendOrdered. It also writes those keys.
-	// With a count of sessionItemMarker, the rest is SessionKey items, each of which gets a number of at least 1.
 	commandAppendRecorded byte = 81
 	prefixSessionHistory  byte = 'U'
-	sessionItemMarker          = "\xff\xff\xff\xff"
 
 	sessionBucketBits = 16
 	// minRecordedSessionID excludes the sessions without a journal.
@@ -40,16 +37,7 @@ func makeSessionHistoryKey(bucket network.Round, trader network.Identity, sessio
 	return statekv.AppendUint64(slices.Concat(statekv.MakeRoundKey(prefixSessionHistory, bucket), trader[:]), sessionID)
 }
 
-func (k SessionKey) encodeHistoryKey() []byte {
-	return makeSessionHistoryKey(setkey.GetRound(k.Round)>>sessionBucketBits, k.Trader, k.SessionID)
-}
-
 func (m *Machine) applyRecordedAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
-	if sessions, hasMarker := bytes.CutPrefix(body, []byte(sessionItemMarker)); hasMarker {
-		return handleItems(func(_ *Machine, batch *pebble.Batch, session SessionKey) error {
-			return recordSessionNumber(batch, session, 1)
-		})(m, batch, sessions)
-	}
 	paths, body := cutCountedItems[pathItem](body)
 	return m.appendOrderedBids(batch, body, true, paths)
 }
@@ -82,7 +70,7 @@ func recordSessionNumber(batch *pebble.Batch, session SessionKey, number uint64)
 	if session.SessionID < minRecordedSessionID {
 		return nil
 	}
-	key := session.encodeHistoryKey()
+	key := makeSessionHistoryKey(setkey.GetRound(session.Round)>>sessionBucketBits, session.Trader, session.SessionID)
 	highest, err := statekv.ReadUint64(batch, key)
 	if err != nil || highest >= number {
 		return err
@@ -126,26 +114,4 @@ func (l *Log) LookupSession(ctx context.Context, trader network.Identity, sessio
 		}
 	})
 	return lastNumber, hasRelated, err
-}
-
-// RecordSession makes LookupSession find session until its round expires. It follows that call, which makes the replica current.
-// It calls admitWrite before it proposes anything, which it does only for an enrolled trader's session without such a key.
-func (l *Log) RecordSession(ctx context.Context, session SessionKey, admitWrite func() error) error {
-	if session.Round <= l.GetProgress().ExpiredThrough || session.SessionID < minRecordedSessionID ||
-		l.group.GetActiveFormat() < SessionHistoryFormat || !l.IsEnrolled(session.Trader) {
-		return nil
-	}
-	var number uint64
-	err := l.group.View(func(state pebble.Reader) (err error) {
-		number, err = statekv.ReadUint64(state, session.encodeHistoryKey())
-		return err
-	})
-	if err != nil || number > 0 {
-		return err
-	} else if err := admitWrite(); err != nil {
-		return err
-	}
-	command, _ := binary.Append(append([]byte{commandAppendRecorded}, sessionItemMarker...), binary.BigEndian, session) // The type has a fixed size.
-	_, err = l.group.Propose(ctx, command)
-	return err
 }

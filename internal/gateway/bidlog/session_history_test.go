@@ -1,6 +1,7 @@
 package bidlog_test
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,32 +42,16 @@ func TestSessionKeepsItsHighestNumberUntilItsRoundsExpire(t *testing.T) {
 	requireLookup(sessionID, 2, false)
 }
 
-func TestRecordedSessionIsWrittenOnceAndLowersNoNumber(t *testing.T) {
-	const storedID, recordedID = 1<<63 + 5, 1<<62 + 5
+// Every build with SessionHistoryFormat must apply a command alike. The first one writes these keys only for stored bids.
+func TestRecordedAppendWithoutBidsWritesNoKey(t *testing.T) {
 	c := newAuctionCluster(t)
-	trader, writeCount := network.GetIdentity(c.trader), 0
-	requireNumber := func(session bidlog.SessionKey, expectedNumber uint64, expectedWriteCount int) {
-		t.Helper()
-		require.NoError(t, c.Leader.RecordSession(t.Context(), session, func() error {
-			writeCount++
-			return nil
-		}))
-		number, _, err := c.Leader.LookupSession(t.Context(), session.Trader, session.SessionID)
-		require.NoError(t, err)
-		require.Equal(t, []any{expectedNumber, expectedWriteCount}, []any{number, writeCount})
-	}
-	recorded := bidlog.SessionKey{Round: 3, Trader: trader, SessionID: recordedID}
-	c.ActiveFormat = bidlog.SessionHistoryFormat - 1
-	requireNumber(recorded, 0, 0)
-	c.ActiveFormat++
-	requireNumber(bidlog.SessionKey{Round: 3, Trader: network.Identity{1}, SessionID: recordedID}, 0, 0)
-	requireNumber(recorded, 1, 1)
-	requireNumber(recorded, 1, 1)
-
-	submission := c.sealBid(0, 3, 0)
-	submission.Position = bidlog.Position{SessionID: storedID, Number: 7}
-	require.Equal(t, []bidlog.Verdict{bidlog.VerdictStored}, c.Submit(submission))
-	requireNumber(bidlog.SessionKey{Round: 3, Trader: trader, SessionID: storedID}, 7, 1)
-	c.expireRounds(1<<16 - 1)
-	requireNumber(recorded, 0, 1)
+	c.ActiveFormat = bidlog.SessionHistoryFormat
+	session := bidlog.SessionKey{Round: 3, Trader: network.GetIdentity(c.trader), SessionID: 1<<63 + 5}
+	command, err := binary.Append([]byte{81, 0xff, 0xff, 0xff, 0xff}, binary.BigEndian, session)
+	require.NoError(t, err)
+	_, err = c.Leader.Propose(t.Context(), command)
+	require.NoError(t, err)
+	number, _, err := c.Leader.LookupSession(t.Context(), session.Trader, session.SessionID)
+	require.NoError(t, err)
+	require.Zero(t, number)
 }
