@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"slices"
 
@@ -84,14 +85,15 @@ func (a *Archive) refillRun(ctx context.Context, missing MissingFiles, options W
 	if err != nil {
 		return err
 	}
-	first := w.GetNextRound()
+	first, placement := w.GetNextRound(), auctionPlacement{archive: a, successor: successor}
 	err = exportRounds(w, func(added roundEntries) error {
 		if w.builder == nil {
 			w.builder = newFileBuilder(position)
+			added.auctions, placement.deferred = slices.Concat(placement.deferred, added.auctions), nil
 		}
-		// The auctions that were created since must remain for the files that have first listed them.
-		added.cursor.LastNumber = min(added.cursor.LastNumber, successor.cursor.LastNumber)
-		added.cursor.Pending = slices.DeleteFunc(slices.Clone(added.cursor.Pending), func(number uint64) bool { return number > successor.cursor.LastNumber })
+		if err := placement.deferAuctions(ctx, position.fileCount, &added); err != nil {
+			return err
+		}
 		// Files of equal length are the likeliest to match the later summaries.
 		end := first + (successor.FirstRound-first)*network.Round(len(staging.files)+1)/network.Round(fileCount)
 		if err := w.builder.addRound(added); err != nil || added.round.Round+1 < end {
@@ -119,6 +121,78 @@ func (a *Archive) refillRun(ctx context.Context, missing MissingFiles, options W
 	return err
 }
 
+// auctionPlacement keeps an auction out of the substitutes before the file that has archived it.
+// The first writer may have learned of its end only some rounds later, but the gateways now report it at its own round.
+type auctionPlacement struct {
+	archive   *Archive
+	successor *storedFile
+	// deferred have ended, and are in no substitute yet.
+	deferred []*entry
+}
+
+// deferAuctions moves the auctions that belong to a file after sequence from added to its cursor.
+func (p *auctionPlacement) deferAuctions(ctx context.Context, sequence uint64, added *roundEntries) error {
+	var retained []*entry
+	for _, ended := range added.auctions {
+		if isLater, err := p.isArchivedAfter(ctx, sequence, ended); err != nil {
+			return err
+		} else if isLater {
+			p.deferred = append(p.deferred, ended)
+		} else {
+			ended.Round, retained = added.round.Round, append(retained, ended)
+		}
+	}
+	pending, lastNumber := slices.Clone(added.cursor.Pending), p.successor.cursor.LastNumber
+	for _, ended := range p.deferred {
+		pending = append(pending, ended.auction.Number)
+	}
+	slices.Sort(pending)
+	// The auctions that were created since must remain for the files that have first listed them.
+	pending = slices.DeleteFunc(pending, func(number uint64) bool { return number > lastNumber })
+	added.auctions, added.cursor = retained, auctionCursor{min(added.cursor.LastNumber, lastNumber), pending}
+	return nil
+}
+
+// isArchivedAfter reads only cursors and summaries, which need no identity.
+func (p *auctionPlacement) isArchivedAfter(ctx context.Context, sequence uint64, ended *entry) (bool, error) {
+	if cursor := p.successor.cursor; ended.auction.Number > cursor.LastNumber || slices.Contains(cursor.Pending, ended.auction.Number) {
+		return true, nil
+	}
+	tag := computeAuctionTag(p.archive.origin.ArchiveID, ended.auction.Name)
+	tags, err := p.archive.readSummary(ctx, p.successor.Sequence, 0)
+	// The last substitute takes all that remain, so that checkParentSummary sees them.
+	if isInSuccessor := tags[tag] != 0; err != nil || isInSuccessor || sequence+1 == p.successor.Sequence {
+		return isInSuccessor, err
+	}
+	for later := sequence; later < p.successor.Sequence; later++ {
+		part := locateSummaryPart(later, p.archive.origin.FanOut)
+		stated, unknown, err := p.archive.readChildBits(ctx, part.level, part.parentSequence, tag)
+		switch {
+		case errors.Is(err, fs.ErrNotExist): // That summary is lost too, or not written yet.
+		case err != nil:
+			return false, err
+		case later == sequence && (stated|unknown)&part.bit == 0, part.firstSequence > sequence && stated&part.bit != 0:
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// summaryPart is the bit of a summary of level that covers the files from firstSequence to the one that was located.
+type summaryPart struct {
+	level                              int
+	firstSequence, parentSequence, bit uint64
+}
+
+// locateSummaryPart returns the lowest summary of the file sequence that a later file stores.
+func locateSummaryPart(sequence, fanOut uint64) summaryPart {
+	level, childSpan := countSummaryLevels(sequence, fanOut), uint64(1)
+	for range level - 1 {
+		childSpan *= fanOut
+	}
+	return summaryPart{level, sequence + 1 - childSpan, (sequence/(childSpan*fanOut)+1)*childSpan*fanOut - 1, 1 << (sequence / childSpan % fanOut)}
+}
+
 // checkSubstitutes takes the archive as of the last of substitutes.
 func (a *Archive) checkSubstitutes(ctx context.Context, staged *Archive, substitutes []*encodedFile, successor *storedFile) error {
 	if staged.fileCount != successor.Sequence || staged.last.LastRound+1 != successor.FirstRound {
@@ -126,26 +200,18 @@ func (a *Archive) checkSubstitutes(ctx context.Context, staged *Archive, substit
 	} else if successor.IrregularEnd != nil && *successor.IrregularEnd != staged.irregularEnd {
 		return errors.New("their rounds or auctions now have other marks than the later files state")
 	}
-	var hasLateAuction bool
-	err := a.visitIrregularFiles(ctx, successor.Sequence, successor.Sequence, true, func(file irregularFile) {
-		hasLateAuction = hasLateAuction || file.err != nil || file.LateAuctionCount > 0 || (file.IrregularEnd == nil && file.AuctionCount > 0)
-	})
-	for index := 0; index < len(substitutes) && err == nil; index++ {
-		if hasLateAuction && substitutes[index].AuctionCount > 0 {
-			return errors.New("a later file may already have one of their auctions")
+	for _, substitute := range substitutes {
+		if err := a.checkParentSummary(ctx, staged, substitute.Sequence); err != nil {
+			return err
 		}
-		err = a.checkParentSummary(ctx, staged, substitutes[index].Sequence)
 	}
-	return err
+	return nil
 }
 
 // checkParentSummary fails if a stored summary gives the substitute with sequence other traders than that has.
 func (a *Archive) checkParentSummary(ctx context.Context, staged *Archive, sequence uint64) error {
-	level, childSpan, fanOut := countSummaryLevels(sequence, a.origin.FanOut), uint64(1), a.origin.FanOut
-	for range level - 1 {
-		childSpan *= fanOut
-	}
-	parentSequence, bit := (sequence/(childSpan*fanOut)+1)*childSpan*fanOut-1, uint64(1)<<(sequence/childSpan%fanOut)
+	part := locateSummaryPart(sequence, a.origin.FanOut)
+	level, parentSequence, bit := part.level, part.parentSequence, part.bit
 	if parentSequence >= a.fileCount {
 		return nil
 	}

@@ -1,21 +1,31 @@
 package archive
 
 import (
+	"fmt"
+	"io"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	rules "github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // refillStore takes the gateways' entries, which start with startRound.
 func (f *fixture) refillStore(store Store, entries []*entry) error {
+	return f.refillRounds(store, convert.Map(entries, func(next *entry) roundEntries { return roundEntries{round: next} }))
+}
+
+func (f *fixture) refillRounds(store Store, rounds []roundEntries) error {
 	ctx, opened := f.t.Context(), requireValue(f.openArchive(store))
 	missing := opened.findMissingFiles(ctx, requireValue(opened.listFiles(ctx)))[0]
 	return opened.refillRun(ctx, missing, f.options, func(_ *Writer, addRound func(roundEntries) error) error {
-		for _, next := range entries[missing.Rounds.First-startRound : missing.Rounds.End-startRound] {
-			if err := addRound(roundEntries{round: next}); err != nil {
+		for _, next := range rounds[missing.Rounds.First-startRound : missing.Rounds.End-startRound] {
+			if err := addRound(next); err != nil {
 				return err
 			}
 		}
@@ -59,4 +69,61 @@ func TestNoSubstituteContradictsALaterFile(t *testing.T) {
 	changed[0] = f.exportEntry(startRound, 1, 0, 1)
 	require.ErrorContains(t, f.refillStore(f.store, changed), "other marks")
 	require.NotContains(t, f.store.objects, formatFileName(0))
+}
+
+// A writer learns of a cancellation up to maxListAge late, but the gateways now report it at its own round.
+func TestSubstitutesLeaveACancellationInTheFileThatHadIt(t *testing.T) {
+	const fileCount, cancelledIndex = 8, 1
+	for _, test := range []struct {
+		name                       string
+		listedIndex, archivedIndex int
+		lost                       []uint64
+	}{
+		{"Substitute", 0, 1, []uint64{1}},
+		{"Successor", 0, 2, []uint64{1}},
+		{"PendingInSuccessor", 0, 4, []uint64{1}},
+		{"FirstListedBySuccessor", 2, 2, []uint64{1}},
+		{"UnlistedInSuccessor", 3, 3, []uint64{1}},
+		{"LaterSubstitute", 0, 2, []uint64{1, 2}},
+		{"AcrossALostSummary", 0, 4, []uint64{1, 2, 3, 4}},
+		{"SuccessorOfARun", 0, 3, []uint64{1, 2}},
+	} {
+		// With the larger fanOut, no stored summary covers the lost files.
+		for _, fanOut := range []uint64{2, 4, maxFanOut} {
+			t.Run(fmt.Sprint(test.name, fanOut), func(t *testing.T) {
+				f := newFixture(t, true)
+				f.options.fanOut = fanOut
+				log := auctiontest.New(t, f.Network)
+				log.CommitCommands(2, log.NewCreate("withdrawn", 50, 60))
+				log.CommitCommands(startRound+cancelledIndex, log.NewChange("withdrawn", rules.ActionCancel, 0, 0))
+				var records [][]byte
+				for _, index := range log.FindAuction("withdrawn").RecordIndexes {
+					records = append(records, log.Records[index-1].MakeExcerpt(1).Encode())
+				}
+				listRounds := func(listedIndex, archivedIndex int) (rounds []roundEntries) {
+					for index := range fileCount {
+						added := roundEntries{round: f.exportEntry(startRound + network.Round(index))}
+						if index >= listedIndex {
+							added.cursor.LastNumber = 1
+						}
+						if index == archivedIndex {
+							added.auctions = []*entry{{Round: added.round.Round, auction: requireValue(proof.VerifyAuction(f.Chain, "withdrawn", records))}}
+							require.NoError(t, added.auctions[0].setHistory(kindCancellation))
+						} else if index >= listedIndex && index < archivedIndex {
+							added.cursor.Pending = []uint64{1}
+						}
+						rounds = append(rounds, added)
+					}
+					return rounds
+				}
+				f.writeFiles(0, listRounds(test.listedIndex, test.archivedIndex)...)
+				for _, sequence := range test.lost {
+					delete(f.store.objects, formatFileName(sequence))
+				}
+				require.NoError(t, f.refillRounds(f.store, listRounds(0, cancelledIndex)))
+				require.EqualValues(t, 1, requireValue(f.verifyStore(f.store, VerifyOptions{})).AuctionCount)
+				require.NoError(t, requireValue(f.openArchive(f.store)).ExportAuction(t.Context(), io.Discard, "withdrawn"))
+			})
+		}
+	}
 }

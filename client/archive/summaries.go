@@ -125,8 +125,8 @@ func (s fileSearch) visitBranch(ctx context.Context, level int, start, span uint
 	} else if level == 0 {
 		return s.visit(start)
 	}
-	children, err := s.readChildren(ctx, level, start+span-1)
-	if err != nil && ctx.Err() == nil {
+	children, unknown, err := s.readChildBits(ctx, level, start+span-1, s.tag)
+	if children |= unknown; err != nil && ctx.Err() == nil {
 		// The summary only saves reads, and its file may be outside the range.
 		children, err = math.MaxUint64>>(maxFanOut-s.origin.FanOut), nil
 	}
@@ -136,14 +136,14 @@ func (s fileSearch) visitBranch(ctx context.Context, level int, start, span uint
 	return err
 }
 
-// readChildren returns the bits of the parts of a summary that may have s.tag.
-func (s fileSearch) readChildren(ctx context.Context, level int, sequence uint64) (_ uint64, err error) {
-	file, err := s.openFile(ctx, sequence)
+// readChildBits returns the bits of the parts of a summary that have tag, and of those that may have any.
+func (a *Archive) readChildBits(ctx context.Context, level int, sequence uint64, tag traderTag) (stated, unknown uint64, err error) {
+	file, err := a.openFile(ctx, sequence)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer annotateError(&err, sequence)
-	children, err := findValue[uint64](file.getSummaries(), file.getSummaryRef(level), s.tag)
+	stated, err = findValue[uint64](file.getSummaries(), file.getSummaryRef(level), tag)
 	unknown, unknownErr := findValue[uint64](file.getSummaries(), file.getSummaryRef(level), unknownTag)
-	return children | unknown, cmp.Or(err, unknownErr)
+	return stated, unknown, cmp.Or(err, unknownErr)
 }

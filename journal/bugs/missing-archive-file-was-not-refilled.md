@@ -14,10 +14,24 @@ Found by a model-run tester. A file between others was deleted while the gateway
 
 Later files also describe the lost one. Their summaries say which traders it has, their manifests whether it has a mark, and their cursors which auctions it has seen.
 A substitute that differed would make a query omit bids. So the substitutes stay in memory until they match all of that, and otherwise the archiver holds the rounds for the operator as before.
-It also refuses a substitute with auctions if a later file has a late one, which it could not tell apart without an identity.
 
 **Cost.** A listing of the store every hour, and up to 16 files in memory. `verify` of earlier versions refuses the file after a substitute. Their queries read it like any other.
 
 **What remains.** A run of over 16 files, and a damaged file until the operator moves it away. Files of unequal length in one run can fail the comparison with a summary.
 
 **Tests.** `cli.TestArchiverWritesAMissingFileAgain`, which failed before, `archive.TestSubstitutesOfAnyRunOfFilesGiveTheSameAnswersAndAnotherHash` and `TestNoSubstituteContradictsALaterFile`.
+
+## A cancelled auction was refused, or archived twice
+
+Found by a model-run tester in the first form of this fix. With files of 500 ms, 7 of 42 missing files were refused for "other traders", and `verify` counted 15 auctions where there were 9.
+
+**Cause.** I had assumed that an auction that is not late always lands in the same file. But a running writer learns of a cancellation up to 5 s after its round, and a cancellation never counts as late. The refill put it with its own round, which can be in an earlier file.
+A stored summary over that file then refused the substitute. Without one yet, the auction was in two files.
+
+**Fix.** A substitute lists an auction as pending if the successor has it, lists it as pending or has not seen it. Within a run, an auction waits while a stored summary excludes it from the current file or names a later one.
+My first attempt asked only the former. The tester's script refused it, because a summary that was itself written again leaves some files unknown.
+None of that needs an identity, because the summaries have a tag for each auction's name. It also replaces the refusal of every substitute with auctions before a late one.
+
+**What remains.** Substitutes of one run continue each other, and their bounds can differ from the originals'. So a restore of only some originals among them breaks the chain, which `verify` reports. The guide now says to overwrite the substitutes too.
+
+**Test.** `archive.TestSubstitutesLeaveACancellationInTheFileThatHadIt`, which failed before with both symptoms.
