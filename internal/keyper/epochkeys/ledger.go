@@ -178,6 +178,15 @@ func (l *Ledger) RefreshTask(task Task, current network.Epoch) Task {
 	return task
 }
 
+// IsBehind reports whether head has a finished DKG of which the ledger knows neither a share nor a schedule entry.
+func (l *Ledger) IsBehind(head *peerpb.BoardHead) bool {
+	return slices.ContainsFunc(head.GetBoards(), func(summary *peerpb.BoardSummary) bool {
+		epoch := network.Epoch(summary.GetEpoch())
+		_, hasShare := l.shares[epoch]
+		return summary.GetPhase() == uint32(dkg.PhaseActive) && l.coversEpoch(epoch) && !l.IsErased(epoch) && !hasShare && l.scheduled[epoch] == nil
+	})
+}
+
 // ListTasks returns the boards of head that need work: first that of the current
 // epoch, then the others in ascending order. A board that is not listed need not
 // be kept, so a keyper that holds its shares fetches none after a restart.

@@ -116,3 +116,18 @@ func TestQuietDelayAtTenRoundsASecondLeavesMostOfThePeriod(t *testing.T) {
 		require.Equal(t, expectedMillis*time.Millisecond, delay, "%d ms after a trigger", sinceMillis)
 	}
 }
+
+func TestLedgerIsBehindUntilItHasTheEntryOfEachMissedDKG(t *testing.T) {
+	n, ledger := newLedger(t)
+	head := &peerpb.BoardHead{Boards: []*peerpb.BoardSummary{
+		{Epoch: 1, Phase: uint32(dkg.PhaseActive)}, {Epoch: 2, Phase: uint32(dkg.PhaseActive)}, {Epoch: 3, Phase: uint32(dkg.PhaseEndorsing)},
+	}}
+	ledger.AddShare(1, network.Hash{1}, n.GetEpoch(1).SecretShares[0])
+	if !ledger.IsBehind(head) {
+		t.Fatal("the ledger is not behind without the entry of epoch 2")
+	}
+	ledger.AddEntry(n.Assign(1, 11, 20, 2))
+	if ledger.IsBehind(head) {
+		t.Fatal("the ledger is behind with a share of epoch 1, the entry of epoch 2 and a running DKG")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,18 +20,29 @@ import (
 // maxProofFetchCount stays below the mesh's limit on concurrent calls to one peer.
 const maxProofFetchCount = 8
 
+// scheduleTimeout bounds a starting keyper's wait for the schedule entries of the DKGs that it has missed. Without
+// its entry a board is verified in full and between the rounds, which takes several times as long.
+const scheduleTimeout = time.Second
+
 // coverageFormat is the data directory format of the first version that deals with coverage proofs.
 const coverageFormat = 2
 
 // runTasks works on each board that needs it, the most urgent first.
 func (w *worker) runTasks(ctx context.Context) (err error) {
-	head, chain, current := w.registry.getHead(), w.config.Schedule.GetChain(), w.getCurrentEpoch()
+	head := w.registry.getHead()
 	if head == nil {
 		return nil
+	}
+	if w.scheduleDeadline.IsZero() {
+		w.scheduleDeadline = time.Now().Add(scheduleTimeout)
+	}
+	if time.Now().Before(w.scheduleDeadline) && readLedger(w, func(ledger *Ledger) bool { return ledger.IsBehind(head) }) {
+		return nil // Each entry and each head causes another pass.
 	}
 	if err := w.markDirectory(head); err != nil {
 		return fmt.Errorf("%w: %w", errStorage, err)
 	}
+	chain, current := w.config.Schedule.GetChain(), w.getCurrentEpoch()
 	copies, keys := map[network.Epoch]*BoardCopy{}, w.config.Keys
 	for _, task := range readLedger(w, func(ledger *Ledger) []Task { return ledger.ListTasks(head, chain, current) }) {
 		board := w.copies[task.Epoch]

@@ -32,7 +32,8 @@ type worker struct {
 	// checkedErasure is one more than the erased epoch at the last search for erasable boards, or 0 if another is due.
 	checkedErasure atomic.Uint64
 
-	// copies and isDirectoryMarked belong to runPasses.
+	// These fields belong to runPasses.
+	scheduleDeadline  time.Time
 	copies            map[network.Epoch]*BoardCopy
 	isDirectoryMarked bool
 }
