@@ -1,0 +1,36 @@
+# A backlog's `opened_at` was up to 1.3 s late
+
+Found by a model-run tester, in a ten-minute outage at a period of 100 ms on separate machines.
+
+## How it showed
+
+The checker reported 2,250 violations, of which the printed ones were `late_opened_at`. With 10 keypers on five saturated cores, a backlog of 600 rounds gave 2,905.
+
+## Cause
+
+A keyper dated a release once it served it, that is, after verifying it. In a backlog it verifies its own copies last, because nobody waits for them.
+The gateways had then served those rounds for as long as the keyper still had keys to sign.
+
+## Fix
+
+The keyper reads the registry's clocks while unverified releases arrive, and keeps the last 1,024 readings. Each claim has its time of arrival.
+When a round becomes served, its time is the latest arrival among the claims that proved valid for it and for the rounds before it. It gets the lowest reading that began after that.
+
+That time is never early. The keyper then held the bytes of every release up to the round, and needed no other node to serve them.
+A false claim lends its time to nothing, and a round that the keyper passes over counts as having arrived at that moment.
+
+| Option | Verdict |
+|---|---|
+| Verify the releases at once | 63 µs a round on the critical path, a quarter more for every keyper |
+| Subtract the monotonic time since the arrival from a later reading | Early if that clock is slewed, as in [opening-time](../opening-time.md) |
+| Date each round at its own arrival | Early behind a gap, which was a bug before |
+
+## Cost
+
+A keyper queries the clocks during the whole backlog, as often as before at most. No format or message changes. Keypers of earlier releases still date late, so the median is right once most are upgraded.
+
+## Test
+
+`release.TestKeyperDatesABacklogByTheArrivalOfItsValidReleases` failed with a date 1.18 s after the gateway's release. It also has a liar that sends false releases early.
+`releasedriver.TestLateVerifiedReleaseGetsTheTimeOfTheFirstQueryAfterItsArrival` covers the choice of the reading.
+After the fix, neither of the two runs above had a `late_opened_at`.
