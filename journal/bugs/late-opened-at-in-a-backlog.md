@@ -14,10 +14,13 @@ The gateways had then served those rounds for as long as the keyper still had ke
 ## Fix
 
 The keyper reads the registry's clocks while unverified releases arrive, and keeps the last 1,024 readings. Each claim has its time of arrival.
-When a round becomes served, its time is the latest arrival among the claims that proved valid for it and for the rounds before it. It gets the lowest reading that began after that.
+In a backlog each gateway also sends the keypers its ranges every 150 ms. When a round becomes served, its time is the latest arrival among the claims that proved valid for it
+and for the rounds before it, or the first report that a gateway serves them all, whichever is later. It gets the lowest reading that began after that. Without such a report it is dated as before.
 
-That time is never early. The keyper then held the bytes of every release up to the round, and needed no other node to serve them.
-A false claim lends its time to nothing, and a round that the keyper passes over counts as having arrived at that moment.
+A false claim lends its time to nothing, and a lying gateway can move the time no earlier than the arrival, when it could have served the round itself.
+
+The first fix used the arrival alone. A model-run tester found 60% of a backlog's proofs dated up to 0.6 s before any node served their rounds, because the gateways verify too.
+Our test had compared the date with the moment at which a release existed, which is not what the promise says.
 
 | Option | Verdict |
 |---|---|
@@ -27,10 +30,10 @@ A false claim lends its time to nothing, and a round that the keyper passes over
 
 ## Cost
 
-A keyper queries the clocks during the whole backlog, as often as before at most. No format or message changes. Keypers of earlier releases still date late, so the median is right once most are upgraded.
+A keyper queries the clocks during the whole backlog, as often as before at most. No format or message changes. Gateways of earlier releases report only once a second. Keypers of earlier releases still date late, so the median is right once most are upgraded.
 
 ## Test
 
-`release.TestKeyperDatesABacklogByTheArrivalOfItsValidReleases` failed with a date 1.18 s after the gateway's release. It also has a liar that sends false releases early.
+`release.TestKeyperDatesABacklogSoonAfterItIsServedAndNeverBefore` failed with a date 1.18 s after the gateway's release, and with an early one under the first fix. It also has a liar that sends false releases early.
 `releasedriver.TestLateVerifiedReleaseGetsTheTimeOfTheFirstQueryAfterItsArrival` covers the choice of the reading.
-After the fix, neither of the two runs above had a `late_opened_at`.
+With the first fix, neither of the two runs above had a `late_opened_at`.

@@ -16,6 +16,9 @@ const backlogYieldTime = 600 * time.Millisecond
 // maxKeyYieldTime after a backlog's start, its rounds open beside its release. Each has to open within 3 s of its own release.
 const maxKeyYieldTime = 2 * time.Second
 
+// A backlog above maxShortBacklog rounds outlasts maxKeyYieldTime, which would then only leave the gateways idle.
+const maxShortBacklog = 1024
+
 // backlogGate holds up other work while a large backlog is advancing.
 type backlogGate struct {
 	// busyUntil is in the future while a backlog is advancing.
@@ -42,6 +45,12 @@ func (g *backlogGate) YieldToBacklog(ctx context.Context) {
 	for until := g.busyUntil.Load(); until != nil && time.Until(*until) > 0 && wakeup.Sleep(ctx, time.Until(*until)); {
 		until = g.busyUntil.Load()
 	}
+}
+
+// isBacklogShort reports whether the latest backlog, if it reaches up to due, has at most maxShortBacklog rounds.
+func (g *backlogGate) isBacklogShort(due network.Round) bool {
+	start := g.start.Load()
+	return start == nil || due < start.round+maxShortBacklog
 }
 
 // yieldKeyToBacklog is YieldToBacklog for the pairings of round, if it is part of that backlog.

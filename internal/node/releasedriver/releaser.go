@@ -8,7 +8,7 @@
 //   - Readers use an immutable view and never take that mutex on the way to a
 //     release, so no number of clients can delay a round.
 //   - An attestation is sent only for a release that is read back from the synced round log,
-//     and its time is never before the moment at which the node had received that release and those before it.
+//     and its time is never before the moment at which the node served that release, or had it and knew that a gateway serves it.
 //     handover.go has the one exception.
 //   - A release is served as soon as it is verified. It is unique, so losing it
 //     in a power failure delays a later answer but cannot change it.

@@ -14,10 +14,10 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// An attestation's time must not precede the moment at which its keyper had the release and those before it. The
+// An attestation's time must not precede the moment at which a node served the release. The
 // keyper's wall clock may be slow, and a trigger may be old when it arrives. So the keyper
 // queries the registry's clocks once it serves the release. It also queries them while a backlog's
-// releases await their verification, and then uses the first query that began after their arrival.
+// releases await their verification, and then uses the first query that began after their release.Arrival.
 //
 // A release normally waits for that query and is saved with its attestation. While the registry
 // does not answer, releases are saved without one, and attested with the time of a later query.

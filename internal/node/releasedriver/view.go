@@ -71,10 +71,12 @@ func (r *Releaser) GetDurableThrough() network.Round {
 
 // WaitKey returns the verified key of round as soon as the node has it, which
 // may be before its signature and before the keys of earlier rounds. Since a key
-// starts the pairings of its bids, WaitKey also yields to a backlog that round is part of.
+// starts the pairings of its bids, WaitKey also yields to a short backlog that round is part of.
 func (r *Releaser) WaitKey(ctx context.Context, round network.Round) (network.G2, error) {
 	key, err := r.waitKey(ctx, round)
-	r.yieldKeyToBacklog(ctx, round)
+	if due, _ := r.series.GetDue(); r.isBacklogShort(due) {
+		r.yieldKeyToBacklog(ctx, round)
+	}
 	return key, err
 }
 

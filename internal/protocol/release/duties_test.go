@@ -95,11 +95,22 @@ func recordDates(cluster *releasetest.Cluster, node *releasetest.Node) map[netwo
 	return dates
 }
 
-func TestKeyperDatesABacklogByTheArrivalOfItsValidReleases(t *testing.T) {
+func TestKeyperDatesABacklogSoonAfterItIsServedAndNeverBefore(t *testing.T) {
 	t.Parallel()
 	cluster, gateway := startLongBacklog(t, 2)
 	keyper, liar, last := cluster.Nodes[1], cluster.Nodes[0], cluster.Trigger
 	dates := recordDates(cluster, keyper)
+	// firstServedAt has the time at which any other node served each round.
+	var firstServedAt []time.Time
+	for _, node := range cluster.Nodes {
+		if node != keyper {
+			node.OnOutput = func(*release.Output) {
+				for len(firstServedAt) <= int(node.Machine.GetReleasedThrough()) {
+					firstServedAt = append(firstServedAt, cluster.GetNow())
+				}
+			}
+		}
+	}
 	// The liar adds a false release to each key that it has combined, long before the true one exists.
 	liar.EditMessage = func(message *release.Message) *release.Message {
 		for _, value := range slices.Clone(message.Values[:min(len(message.Values), 100)]) {
@@ -110,19 +121,10 @@ func TestKeyperDatesABacklogByTheArrivalOfItsValidReleases(t *testing.T) {
 	runUntilReleased(t, cluster, gateway)
 	runUntilReleased(t, cluster, keyper)
 
-	// existedAt and servedAt are the times at which any node had round and all before it, and at which the gateway had them.
-	var existedAt, servedAt time.Time
 	for round := last - longBacklogRounds + 1; round <= last; round++ {
-		combinedAt := gateway.ReleasedAt[round]
-		for _, node := range cluster.Nodes {
-			if releasedAt, found := node.ReleasedAt[round]; found && releasedAt.Before(combinedAt) {
-				combinedAt = releasedAt
-			}
-		}
-		existedAt = slices.MaxFunc([]time.Time{existedAt, combinedAt}, time.Time.Compare)
-		servedAt = slices.MaxFunc([]time.Time{servedAt, gateway.ReleasedAt[round]}, time.Time.Compare)
-		require.False(t, dates[round].Before(existedAt), "round %d is dated before its release", round)
-		require.Less(t, dates[round].Sub(servedAt), 500*time.Millisecond, "round %d", round)
+		isServedByKeyper := !dates[round].Before(keyper.ReleasedAt[round])
+		require.True(t, isServedByKeyper || !dates[round].Before(firstServedAt[round]), "round %d is dated before any node served it", round)
+		require.Less(t, dates[round].Sub(firstServedAt[round]), 500*time.Millisecond, "round %d", round)
 	}
 }
 

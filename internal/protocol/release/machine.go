@@ -102,7 +102,7 @@ type Output struct {
 	Records []Record
 	// Arrivals cover the rounds that have just become served long after their releases arrived.
 	Arrivals []Arrival
-	// HasUnverifiedReleases is set if releases have arrived that a later Output may list in Arrivals.
+	// HasUnverifiedReleases is set if releases, or reports of them, have arrived that a later Output may list in Arrivals.
 	HasUnverifiedReleases bool
 	// Shares belong to stalled rounds. The driver may log them and pass them to
 	// HandleLoggedShare after a restart; nothing waits for that write.
@@ -238,6 +238,7 @@ func (m *Machine) HandleMessage(now time.Time, from network.Identity, message *M
 		return
 	}
 	m.updatePeer(now, sender, message.Held)
+	m.recordServingReport(now, sender)
 	for _, share := range message.Shares {
 		m.addShare(from, share)
 	}
@@ -302,6 +303,7 @@ func (m *Machine) Flush(now time.Time) Output {
 	m.prepareNextRound(now)
 	m.advanceReleasedThrough()
 	m.listArrivals(now)
+	m.reportServedRounds(now)
 	m.flushSync(now)
 	m.flushOutboxes(now)
 	m.output.BacklogAdvanced = m.output.BacklogAdvanced && m.hasLargeBacklog()
@@ -368,6 +370,7 @@ func (m *Machine) finishRound(release network.Release, receivedAt time.Time) {
 	}
 	if index, found := m.findRound(release.Round); found {
 		m.rounds[index].finished = true
+		m.arrivals.needsReport = m.arrivals.needsReport || m.rounds[index].divided
 		m.rounds = slices.Delete(m.rounds, index, index+1)
 	}
 	m.output.Records = append(m.output.Records, Record{Release: release})
