@@ -59,3 +59,18 @@ func TestReleaseDeadlineOfABacklog(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryRoundOfATenMinuteOutageAtTheDefaultPeriodHasThreeSeconds(t *testing.T) {
+	outage := Outage{Start: Instant(time.Second / 2), End: Instant(600 * time.Second)}
+	for delay, expectedCount := range map[time.Duration]int{ReleaseDeadline: 0, ReleaseDeadline + time.Millisecond: 600} {
+		history := &History{Genesis: network.Genesis{Time: time.UnixMilli(1000), PeriodMillis: 1000}, Outages: []Outage{outage}, FirstRound: 1, LastRound: 600}
+		stream := Stream{Timely: true}
+		for round := history.FirstRound; round <= history.LastRound; round++ {
+			stream.Deliveries = append(stream.Deliveries, Delivery{Release: network.Release{Round: round}, ReceivedAt: outage.End.Add(delay)})
+		}
+		history.Streams = append(history.Streams, stream)
+		c := &checker{History: history}
+		c.checkStreams()
+		require.Len(t, c.violations, expectedCount, "after %s", delay)
+	}
+}
