@@ -24,6 +24,8 @@ type backlogGate struct {
 	// busyUntil is in the future while a backlog is advancing.
 	busyUntil atomic.Pointer[time.Time]
 	start     atomic.Pointer[backlogStart]
+	// dueRound is the latest trigger.
+	dueRound atomic.Uint64
 }
 
 // backlogStart is the time at which the latest backlog began to advance, and the first round that was not released then.
@@ -47,15 +49,9 @@ func (g *backlogGate) YieldToBacklog(ctx context.Context) {
 	}
 }
 
-// isBacklogShort reports whether the latest backlog, if it reaches up to due, has at most maxShortBacklog rounds.
-func (g *backlogGate) isBacklogShort(due network.Round) bool {
-	start := g.start.Load()
-	return start == nil || due < start.round+maxShortBacklog
-}
-
-// yieldKeyToBacklog is YieldToBacklog for the pairings of round, if it is part of that backlog.
+// yieldKeyToBacklog is YieldToBacklog for the pairings of round, if it is part of that backlog and that is short.
 func (g *backlogGate) yieldKeyToBacklog(ctx context.Context, round network.Round) {
-	if start := g.start.Load(); start != nil && round >= start.round {
+	if start := g.start.Load(); start != nil && round >= start.round && g.dueRound.Load() < uint64(start.round)+maxShortBacklog {
 		ctx, cancel := context.WithDeadline(ctx, start.time.Add(maxKeyYieldTime))
 		defer cancel()
 		g.YieldToBacklog(ctx)

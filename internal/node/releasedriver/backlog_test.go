@@ -53,3 +53,14 @@ func TestAttestationsArePushedOldestFirstWithoutDelayingTheLiveRound(t *testing.
 	require.Equal(t, []roundset.Range{{First: 7, Last: 262}, {First: 606, Last: 606}}, planPushes(roundset.New(7, 606)))
 	require.Equal(t, []roundset.Range{{First: 7, Last: 9}}, planPushes(roundset.New(7, 9)))
 }
+
+func TestKeysOfALongBacklogDoNotYield(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gate backlogGate
+		start := time.Now()
+		gate.dueRound.Store(10 + maxShortBacklog)
+		gate.recordBacklogProgress(start, 9)
+		gate.yieldKeyToBacklog(t.Context(), 10)
+		require.Zero(t, time.Since(start))
+	})
+}

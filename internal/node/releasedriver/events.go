@@ -35,6 +35,7 @@ func (r *Releaser) run(ctx context.Context, changes <-chan struct{}) error {
 
 func (r *Releaser) followSchedule() {
 	due, receivedAt := r.series.GetDue()
+	r.dueRound.Store(uint64(due))
 	first, last := r.series.GetScheduledRange()
 	r.update(func(time.Time) {
 		r.reports.addTrigger(due, receivedAt)

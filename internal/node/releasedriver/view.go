@@ -74,9 +74,7 @@ func (r *Releaser) GetDurableThrough() network.Round {
 // starts the pairings of its bids, WaitKey also yields to a short backlog that round is part of.
 func (r *Releaser) WaitKey(ctx context.Context, round network.Round) (network.G2, error) {
 	key, err := r.waitKey(ctx, round)
-	if due, _ := r.series.GetDue(); r.isBacklogShort(due) {
-		r.yieldKeyToBacklog(ctx, round)
-	}
+	r.yieldKeyToBacklog(ctx, round)
 	return key, err
 }
 

@@ -22,7 +22,7 @@ func (m *Machine) needsOwnShare(now time.Time, state *roundState, stage Stage) b
 // Outside a large backlog they also compute the missing ones.
 func (m *Machine) loadKeyShares(now time.Time) {
 	isLarge := len(m.rounds) >= minSharedBacklog
-	mayCompute := func(state *roundState) bool { return state.confirmed && !(isLarge && state.divided) }
+	mayCompute := func(state *roundState) bool { return state.confirmed && (!isLarge || !state.divided) }
 	needsLoad := func(state *roundState) bool {
 		progress := &state.stages[StageKey]
 		// Any other round is looked up once; only a computation can add its share.
