@@ -67,6 +67,8 @@ type workload struct {
 	// keyDuration is a worker's time per value, and linkRate the client's bytes per second. Zero selects a default.
 	keyDuration time.Duration
 	linkRate    rate.Limit
+	// The last slowWorkerCount gateways, and as many openers, take three times as long.
+	slowWorkerCount int
 }
 
 func (load workload) getBidCount(round int) int {
@@ -165,10 +167,11 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 	time.Sleep(time.Until(startTime))
 	for index, node := range m.Gateways {
 		gateways = append(gateways, m.startGateway(b, servers[index], node, index < load.distantGatewayCount))
+		gateways[index].isSlow.Store(index >= gatewayCount-load.slowWorkerCount)
 	}
 	list := client.OpenerList{Openers: []client.Opener{}}
 	for _, server := range servers[gatewayCount:] {
-		list.Openers = append(list.Openers, m.startOpener(b, server))
+		list.Openers = append(list.Openers, m.startOpener(b, server, len(list.Openers) >= load.openerCount-load.slowWorkerCount))
 	}
 	directory := b.TempDir()
 	flags = []string{"--key", filepath.Join(directory, "exchange.key")}
@@ -205,11 +208,11 @@ func (m *mockNetwork) startGateway(b *testing.B, server *httptest.Server, node n
 	return worker
 }
 
-func (m *mockNetwork) startOpener(b *testing.B, server *httptest.Server) client.Opener {
+func (m *mockNetwork) startOpener(b *testing.B, server *httptest.Server, isSlow bool) client.Opener {
 	key := m.DeriveKey("opener")
 	certificate, err := pinnedtls.CreateCertificate(key)
 	require.NoError(b, err)
-	m.attachWorker(b, server, networktest.Node{})
+	m.attachWorker(b, server, networktest.Node{}).isSlow.Store(isSlow)
 	server.EnableHTTP2, server.TLS = true, pinnedtls.CreateConfig(certificate, "", func(network.Identity) bool { return true })
 	server.StartTLS()
 	return client.Opener{URL: server.URL, Identity: network.GetIdentity(key)}

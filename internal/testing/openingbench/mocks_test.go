@@ -66,15 +66,20 @@ type mockWorker struct {
 	// roundKeys maps a round to a *keypool.KeyFuture that the client's call resolves.
 	roundKeys      sync.Map
 	servedBidCount atomic.Int64
+	isSlow         atomic.Bool
 }
 
 // spendKeyTime returns once the worker would have computed values and the client's link would have carried them.
 func (w *mockWorker) spendKeyTime(ctx context.Context, round uint64, sequence uint32, values []byte) error {
 	readyAt, count := time.Now(), len(values)/keypool.ValueSize
+	keyDuration := cmp.Or(w.network.keyDuration, defaultKeyDuration)
+	if w.isSlow.Load() {
+		keyDuration *= 3
+	}
 	priority := keypool.NewPriority(network.Round(round), !w.network.isBacklog, count, readyAt).WithSequence(sequence)
 	err := w.cores.RunRanges(ctx, priority, count, maxTaskValues, func(first, end int) {
 		// Counting from idleAt keeps the timers' lateness from adding up.
-		w.idleAt = readyAt.Add(max(w.idleAt.Sub(readyAt), 0) + time.Duration(end-first)*cmp.Or(w.network.keyDuration, defaultKeyDuration))
+		w.idleAt = readyAt.Add(max(w.idleAt.Sub(readyAt), 0) + time.Duration(end-first)*keyDuration)
 		time.Sleep(time.Until(w.idleAt))
 	})
 	return cmp.Or(err, w.network.link.WaitN(ctx, len(values)))

@@ -35,6 +35,14 @@ func BenchmarkOutage(b *testing.B) {
 	}
 }
 
+// BenchmarkSlowWorkers has a slow gateway and a slow opener. All workers together need 5.25 ms for a round. Use -benchtime 1x.
+func BenchmarkSlowWorkers(b *testing.B) {
+	workload{
+		bidCount: 1000, roundCount: 1000, openerCount: 3, period: 20 * time.Millisecond, isBacklog: true, linkRate: 1e9,
+		keyDuration: 2 * defaultKeyDuration, slowWorkerCount: 1,
+	}.measureBacklog(b)
+}
+
 func (load workload) measureBacklog(b *testing.B) {
 	for b.Loop() {
 		gateways, flags := load.startNetwork(b)
