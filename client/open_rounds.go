@@ -86,6 +86,17 @@ type pendingRound struct {
 	maySuspend, isSuspended, isResumed bool
 	// isLate is set if the round is overdue, and the oldest round does not wait for the keypers.
 	isLate bool
+	// takesNoRoom is set for a finished round that counts to no limit of the working ones.
+	takesNoRoom bool
+}
+
+func (r *pendingRound) isDone() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // OpenRounds yields every round from first on, in order and without holes,
@@ -137,7 +148,7 @@ func streamRounds(ctx context.Context, genesis *network.Genesis, first network.R
 					return
 				}
 				w.oldestSince = time.Now()
-			case <-w.suspended:
+			case <-w.finished:
 			case <-ticker.C:
 				w.hasWaited = true
 			}

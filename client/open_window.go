@@ -16,6 +16,9 @@ const (
 	// A round of a backlog passes through four queues: for its release, its bids, its worker and its check. So more of them run at once.
 	backlogRoundCount = 128
 	maxBacklogBytes   = 64 << 20
+	// While the oldest of them waits for a slow worker, this many finished ones may wait behind it without taking their room.
+	maxFinishedRoundCount = 384
+	maxFinishedBytes      = 192 << 20
 	// While the oldest round is not released, each gateway also reports farRoundsPerGateway later ones, whose sealed bids
 	// are fetched: those of a large round to come, or of an outage. With five gateways and a period of 100 ms, that is 19 s ahead.
 	// Each watch takes up to two connections of a proxy at its gateway, and Debian's nginx has 768.
@@ -43,8 +46,8 @@ type roundWindow struct {
 	genesis *network.Genesis
 	// startOpening opens pending on a new goroutine, which calls finish at its end.
 	startOpening func(round network.Round, pending *pendingRound, finish func())
-	// suspended is signalled when a round has set hasSuspended.
-	suspended chan struct{}
+	// finished is signalled at the end of a round's goroutine.
+	finished chan struct{}
 
 	// pending holds the rounds from the oldest to before next. running is those that are not suspended, in any order.
 	pending, running []*pendingRound
@@ -62,7 +65,7 @@ type roundWindow struct {
 
 func newRoundWindow(genesis *network.Genesis, first network.Round, startOpening func(network.Round, *pendingRound, func())) *roundWindow {
 	w := &roundWindow{
-		genesis: genesis, startOpening: startOpening, suspended: make(chan struct{}, 1),
+		genesis: genesis, startOpening: startOpening, finished: make(chan struct{}, 1),
 		next: first, size: 2, oldestSince: time.Now(), lastScheduled: make(chan struct{}),
 	}
 	close(w.lastScheduled)
@@ -79,7 +82,8 @@ func (w *roundWindow) updateRounds() {
 	})
 	now := time.Now()
 	dueRound, overdueRound := w.genesis.GetDueRound(now), w.genesis.GetDueRound(now.Add(-outageDelay))
-	for len(w.pending) < w.size && (len(w.pending) < workingRoundCount || w.next <= overdueRound) {
+	finishedCount := w.markFinished(overdueRound)
+	for len(w.pending)-finishedCount < w.size && (len(w.pending) < workingRoundCount || w.next <= overdueRound) {
 		w.addRound()
 	}
 	oldest := w.pending[0]
@@ -91,9 +95,10 @@ func (w *roundWindow) updateRounds() {
 		w.addRound()
 	}
 	// The suspended rounds behind these cannot be near their turn.
-	rounds := slices.Clone(w.pending[:min(len(w.pending), backlogRoundCount)])
+	nearCount := min(len(w.pending), backlogRoundCount+finishedCount)
+	rounds := slices.DeleteFunc(slices.Clone(w.pending[:nearCount]), func(round *pendingRound) bool { return round.takesNoRoom })
 	for _, round := range w.running {
-		if round.round >= oldest.round+backlogRoundCount {
+		if round.round >= oldest.round+network.Round(nearCount) {
 			rounds = append(rounds, round)
 		}
 	}
@@ -108,6 +113,20 @@ func (w *roundWindow) updateRounds() {
 			w.resumeRound(round)
 		}
 	}
+}
+
+// markFinished sets takesNoRoom, and returns the number of those rounds. If the oldest round is finished too, the caller is slow, and there are none.
+func (w *roundWindow) markFinished(overdueRound network.Round) (count int) {
+	var byteCount uint64
+	isOldestFinished := len(w.pending) == 0 || w.pending[0].isDone()
+	for index, round := range w.pending[:min(len(w.pending), backlogRoundCount+maxFinishedRoundCount)] {
+		round.takesNoRoom = index > 0 && !isOldestFinished && round.round <= overdueRound && round.isDone() &&
+			count < maxFinishedRoundCount && byteCount+round.byteCount.Load() <= maxFinishedBytes
+		if round.takesNoRoom {
+			count, byteCount = count+1, byteCount+round.byteCount.Load()
+		}
+	}
+	return count
 }
 
 // getRunningLimit is lower if the next round is due, because it is then watched at every gateway.
@@ -131,8 +150,8 @@ func (w *roundWindow) startRound(started *pendingRound) {
 	w.startOpening(started.round, started, func() {
 		if started.prepared != nil && started.err == nil {
 			started.hasSuspended.Store(true)
-			wakeup.Signal(w.suspended)
 		}
+		wakeup.Signal(w.finished)
 	})
 }
 

@@ -85,3 +85,25 @@ func TestALongOutageHasBoundedMemoryAndRequests(t *testing.T) {
 		require.InDelta(t, maxPreparedBytes/(preparedBytesPerRound+bidCount*preparedBytesPerBid), suspendedCount.Load(), backlogRoundCount)
 	})
 }
+
+func TestFinishedRoundsBehindASlowOneMakeRoomUpToALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slowRound = 2 * backlogRoundCount
+		genesis := networktest.New(t, networktest.Options{Period: throttleInterval, GenesisTime: time.Now().Add(-time.Hour)}).Genesis
+		var startedCount, startedCountAtEnd atomic.Int64
+		openPendingRound := func(ctx context.Context, round network.Round, pending *pendingRound) {
+			startedCount.Add(1)
+			if pending.isKeySet.Store(true); round == slowRound {
+				wakeup.Sleep(ctx, time.Minute)
+				startedCountAtEnd.Store(startedCount.Load())
+			}
+			close(pending.done)
+		}
+		for range streamRounds(t.Context(), genesis, 1, openPendingRound) {
+			if startedCountAtEnd.Load() > 0 {
+				break
+			}
+		}
+		require.EqualValues(t, slowRound-1+backlogRoundCount+maxFinishedRoundCount, startedCountAtEnd.Load())
+	})
+}
