@@ -52,7 +52,30 @@ go test ./internal/testing/openingbench -bench Outage -benchtime 1x
 The mock workers need 2.2 ms for 1,000 bids. By the profiles, the shared check took the tests' fixed cost from 4.2 to 0.7 ms a round, the batches took the releases
 from 2.7 to 0.45, and single watches took the signatures from 1.3 to 0.3. The second tree was 0.55.
 
-RESULTS
+Old and new then ran alternately on the same cores, as wall time in ms a round. Other work disturbed the later runs of each row, and ended two rows early.
+
+| Case | Before | After | CPU, before → after |
+|---|---|---|---|
+| 1,000 bids, outage | 19.9, 17.8, 19.6 | 2.6, 2.7, 3.5 | 88 to 96 → 14 to 19 |
+| The same with AVX2 | 43.1, 24.4, 18.2 | 2.7, 4.0, 4.7 | 87 to 118 → 15 to 25 |
+| 30 bids, outage | 2.0, 1.8, 2.3 | 1.0, 0.7 | 10 to 13 → 2.8 to 3.6 |
+| 1,000 bids, replay | 17.1, 21.4 | 4.2, 5.7, 10.3 | 80 to 104 → 21 to 31 |
+
+The outage itself costs 18 ms a round of 1,000 bids instead of 4.5.
+
+## On separate machines
+
+One run each, of the whole outage:
+
+| Version | Last plaintext, s | Bottleneck |
+|---|---|---|
+| Before | 61.9 | The client |
+| Prepared rounds, shared checks and kept bids | 22.8 | The client, at 20 µs a bid |
+| No own pairings, no second tree, rotating fetches | 23.1 | None. The workers were 70% busy, and two lost a quarter of their cores to their hosts |
+
+Nothing opened in the first 2 s of the last two runs. In the last, the output stood still for 60 to 250 ms 133 times, 15 s in all, while finished rounds filled the window behind a slow one.
+So those no longer count to the window, up to 192 MiB. That gained only 3% in `BenchmarkSlowWorkers`, from 4.65 and 4.54 to 4.50 and 4.40 ms, where the limit is 4.4 and the window covers
+twice the time. With two workers that were steadily three times as slow, it gained nothing.
 
 ## Wrong guesses and failures
 
@@ -90,5 +113,5 @@ The worst gap was the export of rounds above 500 bids, one after another. In a b
 - **The first key.** A gateway holds a backlog's keys for up to 2 s, to leave shared cores to the keypers.
 - **The workers,** at 14 s.
 - **The cursor.** A crash may repeat only one round, so a round's output and then its cursor must be durable before the next is printed. That is three syncs in a row, and no fewer than two. Only `--acknowledge` or `--consumer` avoids the cursor's.
-- **`archive run`** takes 11 ms for a round of 1,000 bids without its pairings, on 2.8 cores. It was not profiled.
-- **A replay of small rounds** is paired by the client, 4 of its 9 ms a round.
+- **`archive run`** takes 11 ms for a round of 1,000 bids without its pairings, on 2.8 cores. One goroutine spends 4.8 of them on building files, and each proof's check takes 3.7 of CPU.
+- **A replay of small rounds** is paired by the client, about half of its time. With a cursor it was no faster than before, and in two of three runs a third slower. The cause was not isolated.

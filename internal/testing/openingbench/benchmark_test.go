@@ -67,7 +67,7 @@ type workload struct {
 	// keyDuration is a worker's time per value, and linkRate the client's bytes per second. Zero selects a default.
 	keyDuration time.Duration
 	linkRate    rate.Limit
-	// The last slowWorkerCount gateways, and as many openers, take three times as long.
+	// The last slowWorkerCount gateways, and as many openers, delay one answer in ten by 300 ms.
 	slowWorkerCount int
 }
 

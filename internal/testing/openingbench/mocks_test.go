@@ -3,6 +3,7 @@ package openingbench
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,15 +74,15 @@ type mockWorker struct {
 func (w *mockWorker) spendKeyTime(ctx context.Context, round uint64, sequence uint32, values []byte) error {
 	readyAt, count := time.Now(), len(values)/keypool.ValueSize
 	keyDuration := cmp.Or(w.network.keyDuration, defaultKeyDuration)
-	if w.isSlow.Load() {
-		keyDuration *= 3
-	}
 	priority := keypool.NewPriority(network.Round(round), !w.network.isBacklog, count, readyAt).WithSequence(sequence)
 	err := w.cores.RunRanges(ctx, priority, count, maxTaskValues, func(first, end int) {
 		// Counting from idleAt keeps the timers' lateness from adding up.
 		w.idleAt = readyAt.Add(max(w.idleAt.Sub(readyAt), 0) + time.Duration(end-first)*keyDuration)
 		time.Sleep(time.Until(w.idleAt))
 	})
+	if w.isSlow.Load() && rand.IntN(10) == 0 {
+		wakeup.Sleep(ctx, 300*time.Millisecond)
+	}
 	return cmp.Or(err, w.network.link.WaitN(ctx, len(values)))
 }
 

@@ -35,7 +35,7 @@ func BenchmarkOutage(b *testing.B) {
 	}
 }
 
-// BenchmarkSlowWorkers has a slow gateway and a slow opener. All workers together need 5.25 ms for a round. Use -benchtime 1x.
+// BenchmarkSlowWorkers has a slow gateway and a slow opener. All workers together need 4.4 ms for a round. Use -benchtime 1x.
 func BenchmarkSlowWorkers(b *testing.B) {
 	workload{
 		bidCount: 1000, roundCount: 1000, openerCount: 3, period: 20 * time.Millisecond, isBacklog: true, linkRate: 1e9,
