@@ -113,7 +113,17 @@ Its receipt p99 is below c8ecc101's in the two quiet runs. An earlier series at 
 | 1,008 | 20 | 27 | 57 |
 
 So the network is on time. In all but one, verifying the release took 30 to 55 instead of about 6, on one goroutine. Only the last of them was near a garbage collection.
-That process also runs 32 pairing threads and the load generator. Whether the goroutine waits for a core or for a P was not traced.
+That process also runs 32 pairing threads and the load generator. A later trace showed that it waits for a core.
+
+In three runs of `peak`, a verification took 2 to 4 of CPU time, and the slow ones spent 20 to 38 in the kernel's run queue, with no garbage collection. Two remedies took turns with the unchanged code, for 60 rounds each.
+Neither removed the wait, so neither was kept. The slowest release of each run, with the verification locked to its thread for the measurement:
+
+| Unchanged | As the most urgent task of the pairing pool | The pool's threads yield between two tasks |
+|---|---|---|
+| 56, 46, 59 | 40, 45, 54 | 87, 54, 57 |
+
+Even a thread of the pool waited for 25, so the order of the client's own work is not the cause. Presumably the nodes' threads hold that core; which ones was not traced.
+With the three mixed, the release p99 was 88, 54 and 60, against 77, 71 and 76 in the alternating runs of e475ff4a. The open p99 was 299, 264 and 276 against 370, 326 and 319.
 
 ## The floor
 
