@@ -48,9 +48,11 @@ func newThrottle(initial allowance) *throttle {
 }
 
 func (t *throttle) storeAllowance(next allowance) {
-	if t.allowance.Store(&next); next.mayDeriveKeys {
+	// Close first: an opening that has acted on this allowance must not be suspended.
+	if next.mayDeriveKeys {
 		t.closing.Do(func() { close(t.turnIsNear) })
 	}
+	t.allowance.Store(&next)
 }
 
 func (t *throttle) setAllowance(next allowance) {

@@ -131,10 +131,17 @@ func (w *roundWindow) markFinished(overdueRound network.Round) (count int) {
 
 // getRunningLimit is lower if the next round is due, because it is then watched at every gateway.
 func (w *roundWindow) getRunningLimit(dueRound network.Round) int {
-	if w.next <= dueRound {
-		return workingRoundCount + farRoundsPerGateway
+	// The working rounds cannot be suspended, and are more if an outage has interrupted a backlog.
+	nearCount := 0
+	for _, round := range w.running {
+		if round.isTurnNear() {
+			nearCount++
+		}
 	}
-	return workingRoundCount + farRoundsPerGateway*len(w.genesis.Roster.Gateways)
+	if nearCount = max(nearCount, workingRoundCount); w.next <= dueRound {
+		return nearCount + farRoundsPerGateway
+	}
+	return nearCount + farRoundsPerGateway*len(w.genesis.Roster.Gateways)
 }
 
 func (w *roundWindow) addRound() {

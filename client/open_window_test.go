@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -99,11 +101,51 @@ func TestFinishedRoundsBehindASlowOneMakeRoomUpToALimit(t *testing.T) {
 			}
 			close(pending.done)
 		}
-		for range streamRounds(t.Context(), genesis, 1, openPendingRound) {
+		for _, err := range streamRounds(t.Context(), genesis, 1, openPendingRound) {
+			require.NoError(t, err)
 			if startedCountAtEnd.Load() > 0 {
 				break
 			}
 		}
 		require.EqualValues(t, slowRound-1+backlogRoundCount+maxFinishedRoundCount, startedCountAtEnd.Load())
+	})
+}
+
+// An opening that saw the allowance first could check its bids and then suspend itself.
+func TestTheTurnIsNearBeforeARoundMayDeriveKeys(t *testing.T) {
+	throttle := newThrottle(allowance{})
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	throttle.closing.Do(func() {
+		storing.Go(func() { throttle.storeAllowance(unlimited) })
+		for range 10_000 {
+			runtime.Gosched()
+		}
+		assert.False(t, throttle.allowance.Load().mayDeriveKeys)
+	})
+}
+
+func TestAnOutageInTheMiddleOfABacklogIsPrepared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const firstWithheldRound, lastRound = 2 * backlogRoundCount, 5 * backlogRoundCount
+		genesis := networktest.New(t, networktest.Options{Period: throttleInterval, GenesisTime: time.Now().Add(-time.Hour)}).Genesis
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		openPendingRound := func(ctx context.Context, round network.Round, pending *pendingRound) {
+			for round >= firstWithheldRound && ctx.Err() == nil {
+				if pending.allowance.Load().maySuspend && !pending.isTurnNear() && round < lastRound {
+					pending.prepared = &preparedRound{set: proof.BidSet{Round: round}, bids: &keptBids{}}
+					return
+				} else if round == lastRound {
+					cancel()
+				}
+				wakeup.Wait(ctx, pending.changed, time.Minute)
+			}
+			pending.err = ctx.Err()
+			close(pending.done)
+		}
+		for _, err := range streamRounds(ctx, genesis, 1, openPendingRound) {
+			require.NotErrorIs(t, err, context.DeadlineExceeded)
+		}
 	})
 }

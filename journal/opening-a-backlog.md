@@ -84,6 +84,7 @@ twice the time. With two workers that were steadily three times as slow, it gain
 - **Workers for every small round.** A replay of 1,000 rounds of 30 bids took 3.5 s instead of 2.3 on six shared cores. The 64 sums of an unprepared round cost 1.7 ms, half of its pairings. Only a prepared round now goes to a worker from 9 bids on.
 - **An empty queue does not show an idle client.** On separate machines its own pairings were 13% of its time while it was the bottleneck. It now measures its checks' share of its threads.
 - **Watching further ahead idled the openers.** A closing round then sent its requests 190 rounds early, and an opener forgot a round after 128 others. That round took 2.0 s instead of 1.2. No mock had that limit. Requests now wait until 64 rounds ahead.
+- **Two leads of a model-run tester.** A round could see its allowance before its turn was marked near, check its bids, suspend itself and panic; that needed a patched build. And an outage that interrupted a backlog was not prepared, because the 128 working rounds filled the limit. Both have tests.
 
 ## Far rounds
 
@@ -114,4 +115,4 @@ The worst gap was the export of rounds above 500 bids, one after another. In a b
 - **The workers,** at 14 s.
 - **The cursor.** A crash may repeat only one round, so a round's output and then its cursor must be durable before the next is printed. That is three syncs in a row, and no fewer than two. Only `--acknowledge` or `--consumer` avoids the cursor's.
 - **`archive run`** takes 11 ms for a round of 1,000 bids without its pairings, on 2.8 cores. One goroutine spends 4.8 of them on building files, and each proof's check takes 3.7 of CPU.
-- **A replay of small rounds** is paired by the client, about half of its time. With a cursor it was no faster than before, and in two of three runs a third slower. The cause was not isolated.
+- **A replay of small rounds** is paired by the client, about half of its time. It is no faster than before: 1,200 rounds took 2.5, 2.6 and 2.9 s against 1.9, 2.9 and 2.9 on twelve busy cores, and with a cursor 3.4 to 3.9 against 2.5 to 3.7.
