@@ -30,9 +30,20 @@ func TestGatewayWithANearlyFullDiskAcceptsAuctionBidsWhileAMajorityHasSpace(t *t
 	tender := n.submitCommand(n.newCreate("tender", closingRound, closingRound))
 	require.Equal(t, accepted, n.submitBid(n.gateways[0], tender, n.sealBid(tender, "first")))
 
-	request := &tuvalov1.SubmitBidsRequest{Bids: [][]byte{n.sealBid(tender, "second").Bytes()}}
-	// The restarted gateway learns the others' space from their statuses.
+	submitToFullGateway := func(payload string) *tuvalov1.Verdict {
+		request := &tuvalov1.SubmitBidsRequest{Bids: [][]byte{n.sealBid(tender, payload).Bytes()}}
+		return requireValue(callUntilAvailable(n.fixture, newBidClient(member).SubmitBids, request))(t).GetVerdicts()[0]
+	}
+	// The restarted gateway learns the others' space from their statuses. Its first receipt shows that it has.
 	wait.Until(t, wait.NewCheck("a receipt from the full gateway", func() bool {
-		return requireValue(callUntilAvailable(n.fixture, newBidClient(member).SubmitBids, request))(t).GetVerdicts()[0].GetReceipt() != nil
+		verdict := submitToFullGateway("probe")
+		if verdict.GetReceipt() == nil {
+			require.Contains(t, verdict.GetRefusal().GetMessage(), "too few free inodes or blocks")
+		}
+		return verdict.GetReceipt() != nil
 	}))
+	for _, payload := range []string{"second", "third", "fourth"} {
+		verdict := submitToFullGateway(payload)
+		require.NotNil(t, verdict.GetReceipt(), verdict.GetRefusal().GetMessage())
+	}
 }

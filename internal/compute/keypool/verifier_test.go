@@ -85,7 +85,7 @@ func (f *roundFixture) collectKeys(keys []bid.Key) func(int, bid.Key) bool {
 	}
 }
 
-// deriveVerifiedKeys returns the final keys, and the worker that was blamed for each corrected position.
+// deriveVerifiedKeys returns the final keys, and the worker that was blamed for each corrected position, or NoWorker.
 func (f *roundFixture) deriveVerifiedKeys() (keys []bid.Key, blamedWorkers map[int]int) {
 	v := f.newVerifier()
 	v.StartPairings(f.Context(), livePriority, f.opener)
@@ -96,9 +96,7 @@ func (f *roundFixture) deriveVerifiedKeys() (keys []bid.Key, blamedWorkers map[i
 	corrections, err := v.Verify(f.Context(), livePriority)
 	require.NoError(f, err)
 	for _, correction := range corrections {
-		if keys[correction.Position] = correction.Key; correction.Worker != NoWorker {
-			blamedWorkers[correction.Position] = correction.Worker
-		}
+		keys[correction.Position], blamedWorkers[correction.Position] = correction.Key, correction.Worker
 	}
 	return keys, blamedWorkers
 }
@@ -182,7 +180,7 @@ func TestAPointWithACofactorComponentGetsNoPredictableKey(t *testing.T) {
 	seen := map[bid.Key]bool{f.target.DeriveKey(&value, f.bids[0].Trader, shifted): true}
 	for range 2 {
 		keys, blamedWorkers := f.deriveVerifiedKeys()
-		require.Empty(t, blamedWorkers)
+		require.Subset(t, map[int]int{0: NoWorker}, blamedWorkers, "only the invalid point may need a correction")
 		finalKeys := f.deriveLocalKeys()
 		require.Equal(t, keys[1:], finalKeys[1:])
 		seen[keys[0]], seen[finalKeys[0]] = true, true
@@ -217,7 +215,8 @@ func TestPointsOutsideTheSubgroupDoNotHideOrCauseBlame(t *testing.T) {
 	copy(f.getValue(4), f.getValue(5))
 
 	keys, blamedWorkers := f.deriveVerifiedKeys()
-	require.Equal(t, map[int]int{4: 0}, blamedWorkers)
+	require.Contains(t, blamedWorkers, 4)
+	require.Subset(t, map[int]int{1: NoWorker, 2: NoWorker, 3: NoWorker, 4: 0, answerSize: NoWorker}, blamedWorkers)
 	otherKeys, _ := f.deriveVerifiedKeys()
 	for position, key := range keys {
 		isValid := !slices.Contains([]int{1, 2, 3, answerSize}, position)
