@@ -127,3 +127,22 @@ func TestSubstitutesLeaveACancellationInTheFileThatHadIt(t *testing.T) {
 		}
 	}
 }
+
+// A file of an earlier version counts as irregular, and its successor says so.
+func TestSubstituteOfAnEarlierVersionsLastFileStaysIrregular(t *testing.T) {
+	const earlierCount = 3
+	for _, lost := range [][]uint64{{2}, {1, 2}, {2, 3}} {
+		f := newFixture(t, true)
+		var rounds []roundEntries
+		for round := startRound; round < startRound+6; round++ {
+			f.isMarking = round == startRound
+			rounds = append(rounds, roundEntries{round: f.exportEntry(round)})
+		}
+		f.writeFiles(earlierCount, rounds...)
+		for _, sequence := range lost {
+			delete(f.store.objects, formatFileName(sequence))
+		}
+		require.NoError(t, f.refillRounds(f.store, rounds), lost)
+		f.requireGaps(t, Range{}, Gap{Reason: GapIncompleteRounds, FirstRound: startRound, LastRound: startRound})
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/client/archive"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -127,6 +128,35 @@ func TestArchiverWritesAMissingFileAgain(t *testing.T) {
 	require.Equal(t, expected, string(c.requireOutput(query)))
 	require.Contains(t, string(c.requireOutput("archive verify --json"+store)), `"substitutes":[1]`)
 	require.NotContains(t, c.listConsumers(), "archive.refill")
+}
+
+func TestRunningArchiverHoldsTheRoundsOfFilesThatItCannotWriteAgain(t *testing.T) {
+	t.Parallel()
+	const lostCount = 17 // One more than a refill writes.
+	c, ctx, directory := startServiceCluster(t, 0), devnettest.NewContext(t), t.TempDir()
+	connection, exchange := devnettest.Connect(t, c.Cluster)
+	c.requireOutput(fmt.Sprint("archive run --key service.key --file-duration 1ns --count ", lostCount+2, " --store file://", directory))
+	store, err := archive.OpenStore("file://" + directory)
+	require.NoError(t, err)
+	getCredential := func() client.Credential { return client.Credential{Key: c.ExchangeKey} }
+	refill := cli.NewPeriodicRefill(ctx, connection, exchange, store, archive.WriterOptions{GetCredential: getCredential, GetChain: connection.GetChain})
+	refill()
+	require.NotContains(t, c.listConsumers(), "archive.refill")
+
+	getPath := func(sequence uint64) string {
+		return filepath.Join(directory, archive.File{Sequence: sequence}.GetName())
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	for sequence := range uint64(lostCount) {
+		require.NoError(t, os.Rename(getPath(sequence+1), backup))
+	}
+	refill()
+	require.Contains(t, c.listConsumers(), "archive.refill")
+
+	require.NoError(t, os.Rename(backup, getPath(lostCount)))
+	refill()
+	require.NotContains(t, c.listConsumers(), "archive.refill")
+	c.requireOutput("archive verify --files-only --store file://" + directory)
 }
 
 func TestArchiverStartsOnADamagedLastFile(t *testing.T) {

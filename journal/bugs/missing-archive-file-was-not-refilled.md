@@ -35,3 +35,19 @@ None of that needs an identity, because the summaries have a tag for each auctio
 **What remains.** Substitutes of one run continue each other, and their bounds can differ from the originals'. So a restore of only some originals among them breaks the chain, which `verify` reports. The guide now says to overwrite the substitutes too.
 
 **Test.** `archive.TestSubstitutesLeaveACancellationInTheFileThatHadIt`, which failed before with both symptoms.
+
+## A failed hourly refill held no rounds
+
+Found by that tester's reading. Only a start added the consumer `NAME.refill`. If a running archiver could not write lost files again, it warned every hour while their rounds expired.
+
+The hourly step now holds the rounds of the files that remain, as a start does. Once a later step finds none missing, the next stored file removes the consumer.
+
+`cli.TestRunningArchiverHoldsTheRoundsOfFilesThatItCannotWriteAgain` fails without the hold.
+
+## Files of an earlier version were refused
+
+That tester also saw refusals in an archive of a511500d. One cause was the refusal before a late auction, because every earlier file with an auction counted as late. That check is gone.
+The other showed when its script ran again: an earlier version's file counts as irregular, so a successor of this version names it, and a regular substitute had "other marks".
+Such a substitute now omits `irregular_end`, as the lost file did. A new mark that later files would hide is still refused.
+
+`archive.TestSubstituteOfAnEarlierVersionsLastFileStaysIrregular` failed before.
