@@ -52,6 +52,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [release-relay](release-relay.md) | Gateways relay the round key between regions | |
 | [mass-restart](mass-restart.md) | Twenty keypers return together | |
 | [release-backlog](release-backlog.md) | Dividing a backlog among the keypers | In part: its batch sizes and times, by [backlog-in-lanes](backlog-in-lanes.md) |
+| [backlog-of-short-rounds](backlog-of-short-rounds.md) | Releasing 6,000 rounds: the limit, and why 3 s is missed | |
 | [backlog-in-lanes](backlog-in-lanes.md) | Releasing a backlog on the vector kernel | In part: its requests and passes, by [backlog-on-one-core](backlog-on-one-core.md) |
 | [backlog-on-one-core](backlog-on-one-core.md) | A backlog with one core per keyper, and with sixteen markets | |
 | [live-release-timeline](live-release-timeline.md) | Where a live release spends its time | |
@@ -87,6 +88,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [gateway-delivery](gateway-delivery.md) | Sending plaintexts, or sealed bids and then keys | In part: the SDK's use of `StreamBidKeys`, by [opening-scheduler](opening-scheduler.md) |
 | [opening-scheduler](opening-scheduler.md) | One scheduler for gateways, openers and the client | |
 | [opening-distance-and-backlog](opening-distance-and-backlog.md) | Opening across regions and after an outage | |
+| [opening-a-backlog](opening-a-backlog.md) | Preparing rounds during an outage, shared checks, and the client's memory | |
 | [closing-round](closing-round.md) | A closing round of 500,000 bids, and a client on two cores | |
 | [early-plaintexts](early-plaintexts.md) | Plaintexts ahead of the signature | |
 | [large-rounds](large-rounds.md) | The client in a large round and in a backlog | In part: printing, by [opening-timeline](opening-timeline.md) |
@@ -308,8 +310,10 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A discarded round changed after it had opened](bugs/discarded-round-changed-after-opening.md)
 - [Readers of the previous version skipped a restored archive file](bugs/earlier-readers-skipped-a-restored-archive-file.md)
 - [A late trigger after another late one had the age 0](bugs/equally-late-triggers-had-no-age.md)
+- [A long backlog stalled after its 1,024th round](bugs/evicted-requests-in-a-long-backlog.md)
 - [`store verify` called an expired auction's file damage](bugs/expired-auction-reported-as-damage.md)
 - [An expired auction stopped the archiver for good](bugs/expired-auction-stopped-the-archiver.md)
+- [A busy registry's extensions fell behind](bugs/extensions-fell-behind.md)
 - [A fallback nameserver's answer overruled the first one's](bugs/fallback-nameserver-overruled-the-first.md)
 - [An auction with `--final-at-close` got a new close after its close](bugs/final-auction-resumed-after-its-close.md)
 - [A first stream skipped the rounds that an outage of the gateways had left unopened](bugs/first-start-in-an-outage-of-the-gateways.md)
@@ -323,6 +327,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A journal filled with the bids of past rounds](bugs/journal-filled-with-past-bids.md)
 - [A journal that had lost its end made second bids](bugs/journal-loss-made-second-bids.md)
 - [The session's kill test failed when a gateway shed bids](bugs/kill-test-took-shedding-for-a-failure.md)
+- [A backlog's `opened_at` was up to 1.3 s late](bugs/late-opened-at-in-a-backlog.md)
 - [The list of a trader's bids omitted auctions](bugs/list-omitted-auctions.md)
 - [The live page showed stale auctions](bugs/live-page-showed-stale-auctions.md)
 - [The suggested lookup denied the bid of an auction](bugs/lookup-hint-omitted-the-auction.md)
@@ -460,6 +465,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [One reader's short deadline delayed everyone's auction bids](bugs/short-deadline-failed-a-shared-query.md)
 - [One silent peer delayed each auction record by 10 s](bugs/silent-source-of-auction-records.md)
 - [With a slow clock, `bid check` waited for a close that had passed](bugs/slow-clock-delayed-an-auctions-check.md)
+- [A keyper that had missed a DKG was slow to its first share](bugs/slow-first-share-after-a-missed-dkg.md)
 - [Slow disks at the keypers stopped all openings](bugs/slow-keyper-disks-stopped-openings.md)
 - [Clients refused an auction's bids from a stale state](bugs/stale-auction-state-refused-bids.md)
 - [A stale gateway hid the mark of an auction](bugs/stale-gateway-hid-an-auctions-mark.md)
