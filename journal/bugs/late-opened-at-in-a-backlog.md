@@ -37,3 +37,9 @@ A keyper queries the clocks during the whole backlog, as often as before at most
 `release.TestKeyperDatesABacklogSoonAfterItIsServedAndNeverBefore` failed with a date 1.18 s after the gateway's release, and with an early one under the first fix. It also has a liar that sends false releases early.
 `releasedriver.TestLateVerifiedReleaseGetsTheTimeOfTheFirstQueryAfterItsArrival` covers the choice of the reading.
 With the first fix, neither of the two runs above had a `late_opened_at`.
+With the final one, neither of two full outages on separate machines had one.
+
+## Still open
+
+A model-run tester stopped the default market's gateways, and left those of a named market up. In two runs, 1 and 3% of a backlog's proofs were then up to 1.5 and 1.8 s late, and none was early.
+Keypers count only the default market's reports. No fix was tried. `release.TestKeyperDatesABacklogSoonAfterAGatewayOfANamedMarketServesIt` is the expected failure.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/releasetest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -126,6 +127,31 @@ func TestKeyperDatesABacklogSoonAfterItIsServedAndNeverBefore(t *testing.T) {
 		require.True(t, isServedByKeyper || !dates[round].Before(firstServedAt[round]), "round %d is dated before any node served it", round)
 		require.Less(t, dates[round].Sub(firstServedAt[round]), 500*time.Millisecond, "round %d", round)
 	}
+}
+
+// A keyper ignores the reports of a named market's gateway, which this gateway imitates by sending none.
+func TestKeyperDatesABacklogSoonAfterAGatewayOfANamedMarketServesIt(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startLongBacklog(t, 2)
+	keyper, last := cluster.Nodes[1], cluster.Trigger
+	dates := recordDates(cluster, keyper)
+	gateway.EditMessage = func(message *release.Message) *release.Message { message.Held = nil; return message }
+	var servedAt []time.Time
+	gateway.OnOutput = func(*release.Output) {
+		for len(servedAt) <= int(gateway.Machine.GetReleasedThrough()) {
+			servedAt = append(servedAt, cluster.GetNow())
+		}
+	}
+	runUntilReleased(t, cluster, gateway)
+	runUntilReleased(t, cluster, keyper)
+
+	var maxDelay time.Duration
+	for round := last - longBacklogRounds + 1; round <= last; round++ {
+		maxDelay = max(maxDelay, dates[round].Sub(servedAt[round]))
+	}
+	knownbug.ExpectFailure(t, "a backlog is dated late without a gateway of the default market", func(t require.TestingT) {
+		require.Less(t, maxDelay, time.Second)
+	})
 }
 
 // The keypers hear the returning one at different times, and meanwhile triggers evict the rounds that they have not confirmed.
