@@ -33,7 +33,7 @@ One run each on those machines, with 10,000 bids/s. The keypers had run for 42 s
 | Window of 8,192, divided work, fewer passes, affine sums | 2.36 | 5.62 | 6.27 | [The same stall](bugs/evicted-requests-in-a-long-backlog.md). The returning keypers computed all key shares before they signed |
 | Without the stall, and signing between key shares | 1.11 | 5.11 | 6.49 | The host withheld 2 of one machine's 6 cores. Its six keypers had 2.2 cores of user time |
 
-So those runs show no gain from end to end. In the last, the releases came without a long stall at the pace of that machine, and the machines that we looked at had less to do from 4.5 s or earlier.
+[Later runs](where-the-time-goes.md#the-ten-minute-outage) have the final code. The three above show no gain from end to end. In the last, the releases came without a long stall at the pace of that machine, and the machines that we looked at had less to do from 4.5 s or earlier.
 CPU time is the steadier figure. With 7 keypers, two returning, and all nodes on five cores (`BenchmarkBacklog`, one run each):
 
 | | Last release, s | A waiting keyper's CPU, s | A returning one's | Share requests of a keyper |

@@ -73,7 +73,7 @@ One run each, of the whole outage:
 | Prepared rounds, shared checks and kept bids | 22.8 | The client, at 20 µs a bid |
 | No own pairings, no second tree, rotating fetches | 23.1 | None. The workers were 70% busy, and two lost a quarter of their cores to their hosts |
 
-Nothing opened in the first 2 s of the last two runs. In the last, the output stood still for 60 to 250 ms 133 times, 15 s in all, while finished rounds filled the window behind a slow one.
+[Later runs](where-the-time-goes.md#the-ten-minute-outage) have the wider window too. Nothing opened in the first 2 s of the last two runs above. In the last, the output stood still for 60 to 250 ms 133 times, 15 s in all, while finished rounds filled the window behind a slow one.
 So those no longer count to the window, up to 192 MiB. That gained only 3% in `BenchmarkSlowWorkers`, from 4.65 and 4.54 to 4.50 and 4.40 ms, where the limit is 4.4 and the window covers
 twice the time. With two workers that were steadily three times as slow, it gained nothing.
 
@@ -111,7 +111,7 @@ The worst gap was the export of rounds above 500 bids, one after another. In a b
 
 ## What stands in the way
 
-- **The first key.** A gateway holds a backlog's keys for up to 2 s, to leave shared cores to the keypers.
+- **The first key.** A gateway held a backlog's keys for up to 2 s, to leave shared cores to the keypers. Without that, the first release still takes 2 s.
 - **The workers,** at 14 s.
 - **The cursor.** A crash may repeat only one round, so a round's output and then its cursor must be durable before the next is printed. That is three syncs in a row, and no fewer than two. Only `--acknowledge` or `--consumer` avoids the cursor's.
 - **`archive run`** takes 11 ms for a round of 1,000 bids without its pairings, on 2.8 cores. One goroutine spends 4.8 of them on building files, and each proof's check takes 3.7 of CPU.

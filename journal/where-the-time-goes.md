@@ -59,15 +59,16 @@ Every full outage, in seconds:
 |---|---|---|---|---|---|
 | e475ff4a | A | 0.59 | 6.74 | 61.9 | 1.1 cores of a keypers' machine |
 | e475ff4a | B | | 5.4 at the gateways | About 105, by the client's CPU. The run was ended before its report | 1.2 to 2.2 of the client |
-@OLD@
+| e475ff4a, after the run of 8fd26318 | A | | 9.4 at the gateways | About 100, likewise | None of the client. I do not know why it was slower than the first |
 | 4e18907d: [prepared rounds](opening-a-backlog.md), [the cheaper check](cheaper-check.md) and [points](points-and-miller-functions.md) | A | 2.36 | 6.27 | 22.8 | 2.2 of a gateway, 2.3 of an opener |
 | cfe7baa9: no own pairings, no stall at round 1,024 | A | 1.11 | 6.49 | 23.1 | The same, and 2 of a keypers' machine |
 | 8fd26318: no pause of the pairings, a wider window | A | 1.92 | 5.45 | 21.9 | 2.1 of an opener, 1.1 of a keypers' machine |
 | 8fd26318 | B | 2.34 | 6.02 | 27.1 | 1.0 of the client, over 2 of two keypers' machines |
-@NEW@
+| 8fd26318 | C | 0.96 | 5.34 | 21.7 | 1.1 of a gateway, 1.6 of a keypers' machine |
+| 8fd26318, with keypers that had run for 160 s and saved more key shares | B | | 5.9 at the gateways | About 29, by an opener's CPU. No report | 1.2 of the client, 1.9 and 2.7 of two keypers' machines |
 
-Every report had violations, all of them `late_release` in the new code: 260 to 2,588 rounds missed the check's deadline. Every acknowledged bid opened.
-The first release comes later than before. I did not find out whether the keypers' new order or the gateways' early pairings cause that.
+Every report had violations. In the new code all were `late_release`: 260 to 2,588 rounds missed the check's deadline. The three runs without a report were not checked.
+The first release mostly comes later than before. I did not find out whether the keypers' new order or the gateways' early pairings cause that.
 
 `venue-backlog`, the same outage with 30 bids a round, ran once on set C. The gateways held every release after 4.6 to 4.8 s, and the client's CPU was idle again after 7 s, against the scenario's 10.
 My schedule ended that run during its final check, so it has no report.
@@ -122,12 +123,17 @@ As p50 / p99 in ms. In `peak` the p99 is the slowest of 70 rounds.
 
 Three generators cannot offer `venue-traders`: they were nearly saturated, beside half-idle gateways. That probably also explains the 13 to 22% of [earlier runs](fifth-version-on-separate-machines.md#the-venue-on-zen-3).
 
+## One machine
+
+[The manual](../docs/performance.md#one-machine) has three alternating runs of `peak` and `peak-faults` against a511500d, of which two were undisturbed.
+The open p99 fell by about a tenth, and a receipt's median is back at that of a511500d, which synced no confirmations. Its p99 in `peak` is 7 ms higher. A keyper needs 23 to 36% more CPU time than then, and a registry node 7 to 23%.
+
 ## What stands in the way
 
 | Goal | Reached | What holds it |
 |---|---|---|
-| Release the backlog in 3 s | 5.5 to 6.0 s, about twice the limit | 0.7 of a core for each keyper, and no spare keyper. The limit itself is 2.8 s |
-| Open it in 20 s | 22 to 27 s, 1.6 to 1.9 times the limit | The client's 20 µs for a bid, of which the arithmetic is 8, and 2 s before the first release |
+| Release the backlog in 3 s | 5.3 to 6.0 s, about twice the limit | 0.7 of a core for each keyper, and no spare keyper. The limit itself is 2.8 s |
+| Open it in 20 s | 22 s, 1.6 times the limit, or 27 to 29 on a contended client | The client's 20 µs for a bid, of which the arithmetic is about 8, and 1 to 2 s before the first release |
 | A closing round in 1 s | 1.1 s, or 1.4 on a contended client: 1.3 to 1.6 times the limit | The pairing. Its final exponentiation is two thirds of it, and Go offers no 52-bit vector multiplication |
 | `peak` in 65 ms | 69 in one run | The same, and the hosts |
 | No late opening on 2 cores | Met, with at most 221 ms | |

@@ -37,7 +37,7 @@ A keyper queries the clocks during the whole backlog, as often as before at most
 `release.TestKeyperDatesABacklogSoonAfterItIsServedAndNeverBefore` failed with a date 1.18 s after the gateway's release, and with an early one under the first fix. It also has a liar that sends false releases early.
 `releasedriver.TestLateVerifiedReleaseGetsTheTimeOfTheFirstQueryAfterItsArrival` covers the choice of the reading.
 With the first fix, neither of the two runs above had a `late_opened_at`.
-With the final one, neither of two full outages on separate machines had one.
+With the final one, none of three checked outages on separate machines had one.
 
 ## Still open
 
