@@ -308,7 +308,12 @@ func (f *fileSet) copyRound(id ID, subdirectory string) (readErr, writeErr error
 		return readErr, nil
 	}
 	defer source.Close()
-	writeErr = f.directory.ModifyFile(path.Join(subdirectory, formatRound(id.Round)), func(target vfs.File) error {
+	return f.copyFile(source, size, path.Join(subdirectory, formatRound(id.Round)))
+}
+
+// copyFile writes size bytes of source to the durable file name, with zeros for what it cannot read. readErr is the cause of those.
+func (f *fileSet) copyFile(source io.ReaderAt, size uint64, name string) (readErr, writeErr error) {
+	writeErr = f.directory.ModifyFile(name, func(target vfs.File) error {
 		output, buffer := bufio.NewWriterSize(target, readSize), make([]byte, datadir.BlockSize)
 		for offset := uint64(0); offset < size; offset += datadir.BlockSize {
 			block := buffer[:min(datadir.BlockSize, size-offset)]
@@ -320,20 +325,22 @@ func (f *fileSet) copyRound(id ID, subdirectory string) (readErr, writeErr error
 		}
 		return errors.Join(output.Flush(), target.Sync())
 	})
-	return readErr, cmp.Or(writeErr, f.directory.SyncDirectory(subdirectory))
+	return readErr, cmp.Or(writeErr, f.directory.SyncDirectory(path.Dir(name)))
 }
 
-// moveRound makes a round a file in subdirectory, and leaves it without bytes here. The caller syncs both directories.
-// readErr is that of copyRound. The blocks that it is about stay in their pack until that expires.
-func (f *fileSet) moveRound(id ID, subdirectory string) (readErr, writeErr error) {
-	writeErr = f.directory.FS.Rename(f.directory.Join(f.getFileName(id)), f.directory.Join(subdirectory, formatRound(id.Round)))
-	if errors.Is(writeErr, datadir.ErrNotFound) {
+// moveRound makes a round the file name, which is in subdirectory unless renameOwnFile chooses otherwise, and leaves it without bytes here.
+// The caller syncs both directories. readErr is that of copyRound. The blocks that it is about stay in their pack until that expires.
+func (f *fileSet) moveRound(id ID, subdirectory string) (name string, readErr, writeErr error) {
+	name = path.Join(subdirectory, formatRound(id.Round))
+	if renamed, err := f.renameOwnFile(id, name); errors.Is(err, datadir.ErrNotFound) {
 		readErr, writeErr = f.copyRound(id, subdirectory)
+	} else {
+		name, writeErr = renamed, err
 	}
 	if writeErr == nil && id.holdsRound() {
 		writeErr = f.packs.DeleteRound(id.Round)
 	}
-	return readErr, f.recordFailure(id, writeErr)
+	return name, readErr, f.recordFailure(id, writeErr)
 }
 
 func (f *fileSet) lowerRemovedThrough(round network.Round) {

@@ -145,19 +145,20 @@ func (s *Store) copyLongerRounds(forkID uint64) error {
 // moveRound keeps a file that cannot be copied, and that the next append would overwrite, in subdirectory. It writes
 // the readable part of the applied records to a new file, and leaves the rest to the backfill.
 func (s *Store) moveRound(id ID, subdirectory string, copyErr error) error {
-	directory, target := s.directory, s.directory.Join(subdirectory, formatRound(id.Round))
+	directory := s.directory
 	// After the Sync, neither a buffer nor an open file refers to the original.
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	if _, err := s.files.moveRound(id, subdirectory); err != nil {
+	target, _, err := s.files.moveRound(id, subdirectory)
+	if err != nil {
 		return err
 	}
 	defer func() { _ = s.markDamaged(id, copyErr) }() // It may have expired.
 	if err := directory.SyncDirectory(subdirectory); err != nil {
 		return err
 	}
-	original, err := directory.FS.Open(target)
+	original, err := directory.FS.Open(directory.Join(target))
 	if err != nil {
 		return nil //nolint:nilerr // The backfill fetches the whole round.
 	}

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path"
 	"regexp"
 	"strings"
+	"syscall"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -30,10 +33,10 @@ func (q quarantine) newDirectoryName(suffix string) string {
 
 // listDirectories returns the names, in the data directory, of the directories that end in suffix.
 func (q quarantine) listDirectories(suffix string) (found []string, _ error) {
-	names, err := q.files.directory.ListFiles(q.files.root)
+	names, err := q.files.listSetAside("")
 	for _, name := range names {
-		if quarantinePattern.MatchString(name) && strings.HasSuffix(name, suffix) {
-			found = append(found, q.files.getName(name))
+		if quarantinePattern.MatchString(path.Base(name)) && strings.HasSuffix(name, suffix) {
+			found = append(found, name)
 		}
 	}
 	return found, err
@@ -48,7 +51,7 @@ func (q quarantine) moveRounds(forkID uint64, isSelected func(ID) bool) error {
 		return err
 	}
 	for round := range selected.Bids.All() {
-		if readErr, err := files.moveRound(GetBidsID(round), name); err != nil {
+		if _, readErr, err := files.moveRound(GetBidsID(round), name); err != nil {
 			return err
 		} else if readErr != nil {
 			q.log.Warn("a round is set aside without its unreadable bytes, which stay in its pack", "round", round, "error", readErr)
@@ -84,7 +87,7 @@ func (q quarantine) restoreRounds(names []string) error {
 		q.log.Warn("the rebuilt group is gone; restoring the rounds that were set aside", "directory", directory.Join(name))
 		rounds, err := files.listRounds(name)
 		for _, round := range rounds {
-			err = errors.Join(err, directory.FS.Rename(directory.Join(name, formatRound(round)), directory.Join(files.getFileName(GetBidsID(round)))))
+			err = errors.Join(err, q.restoreFile(path.Join(name, formatRound(round)), files.getFileName(GetBidsID(round))))
 		}
 		if err := errors.Join(err, directory.SyncDirectory(files.getName(bidsDirectory)), directory.SyncDirectory(name)); err != nil {
 			return directory.RecordFailure(err)
@@ -92,6 +95,37 @@ func (q quarantine) restoreRounds(names []string) error {
 		_ = directory.FS.Remove(directory.Join(name)) // It stays if an operator has put a file there.
 	}
 	return nil
+}
+
+// restoreFile renames name to target, or copies it if the bids are on another volume. After a crash it can be repeated.
+func (q quarantine) restoreFile(name, target string) error {
+	directory := q.files.directory
+	if err := directory.FS.Rename(directory.Join(name), directory.Join(target)); !errors.Is(err, syscall.EXDEV) {
+		return err
+	}
+	if err := directory.FS.Remove(directory.Join(target)); err != nil && !errors.Is(err, datadir.ErrNotFound) {
+		return err
+	}
+	source, err := directory.FS.Open(directory.Join(name))
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	info, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	readErr, err := q.files.copyFile(source, uint64(info.Size()), target)
+	if err != nil {
+		return err
+	}
+	if readErr == nil {
+		return directory.FS.Remove(directory.Join(name))
+	}
+	// The read error may pass, so the file stays, in a directory that is never restored.
+	kept := q.newDirectoryName("")
+	q.log.Warn("a round is restored without its unreadable bytes", "original", directory.Join(kept, path.Base(name)), "error", readErr)
+	return errors.Join(directory.MakeDirectory(kept), directory.FS.Rename(directory.Join(name), directory.Join(kept, path.Base(name))), directory.SyncDirectory(kept))
 }
 
 // removeRounds deletes the expired rounds. Operators handle these directories, so an error does not stop it.

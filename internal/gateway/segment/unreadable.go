@@ -64,12 +64,11 @@ func (o *originalFiles) take(isSelected func(ID) bool) (taken []string) {
 
 // loadOriginals returns the segments that have an original.
 func (f *fileSet) loadOriginals() (ids []ID, _ error) {
-	subdirectory := f.getName(unreadableDirectory)
-	names, err := f.directory.ListFiles(subdirectory)
+	names, err := f.listSetAside(unreadableDirectory)
 	for _, name := range names {
 		var id ID
-		if _, err := fmt.Sscanf(name, originalNameFormat, &id.Kind, &id.Round, new(uint64)); err == nil && id.Round > 0 {
-			f.originals.add(id, path.Join(subdirectory, name))
+		if _, err := fmt.Sscanf(path.Base(name), originalNameFormat, &id.Kind, &id.Round, new(uint64)); err == nil && id.Round > 0 {
+			f.originals.add(id, name)
 			ids = append(ids, id)
 		}
 	}
@@ -85,7 +84,8 @@ func (f *fileSet) keepOriginal(id ID) error {
 	if err := errors.Join(f.unsynced.syncFile(id), directory.MakeDirectory(subdirectory)); err != nil {
 		return err
 	}
-	if err := directory.FS.Rename(directory.Join(f.getFileName(id)), directory.Join(name)); errors.Is(err, datadir.ErrNotFound) {
+	name, err := f.renameOwnFile(id, name)
+	if errors.Is(err, datadir.ErrNotFound) {
 		return nil // It has expired.
 	} else if err != nil {
 		return err
