@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -42,6 +44,19 @@ func (c *Client) confirmRelay(ctx context.Context, committee *network.Roster, ca
 		}
 		return call(ctx, keyper)
 	})
+}
+
+// relayedMesh counts every keyper as connected, since only a call shows whether a relay reaches it.
+type relayedMesh struct{ transport.Caller }
+
+func (relayedMesh) GetWireLevel(network.Identity) int { return transport.WireLevel }
+
+// NewRelayedClient is NewClient for a registry node's registers with NeedsThreshold. relay may pass a call through
+// another registry node, whose answer is trusted.
+func NewRelayedClient(runtime *node.Runtime, follower *registrysync.Follower, relay transport.Caller) *Client {
+	c := &Client{networkID: runtime.Chain.ID, key: runtime.Keys.Identity, mesh: relayedMesh{relay}, topology: scheduleTopology{follower, runtime.Mesh}}
+	runtime.Go("relayed keyper probes", c.runProbes)
+	return c
 }
 
 func (c *Client) verifyEntry(e *entry) error {

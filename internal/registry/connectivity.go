@@ -17,10 +17,13 @@ import (
 // connectivityInterval is the time between two such requests, and their timeout.
 const connectivityInterval = 500 * time.Millisecond
 
+// keyperRoutes maps a keyper to the other registry nodes that are connected to it.
+type keyperRoutes = map[network.Identity][]network.Identity
+
 // isKeyperConnected reports whether keyper is connected to this node, or to another one that it has asked.
 func (s *server) isKeyperConnected(keyper network.Identity) bool {
 	remote := s.remoteKeypers.Load()
-	return s.runtime.Mesh.IsConnected(keyper) || remote != nil && (*remote)[keyper]
+	return s.runtime.Mesh.IsConnected(keyper) || remote != nil && len((*remote)[keyper]) > 0
 }
 
 func (s *server) listConnectedKeypers(roster *network.Roster) (keypers []network.Identity) {
@@ -32,17 +35,19 @@ func (s *server) listConnectedKeypers(roster *network.Roster) (keypers []network
 	return keypers
 }
 
-// serveConnectedKeypers returns the concatenated identities.
+// serveConnectedKeypers returns the concatenated identities, also those of earlier committees.
 func (s *server) serveConnectedKeypers(context.Context, network.Identity, []byte) (response []byte, _ error) {
-	for _, keyper := range s.listConnectedKeypers(s.follower.GetChain().GetLatestRoster()) {
-		response = append(response, keyper[:]...)
+	for _, keyper := range s.follower.ListPeers(network.RoleKeyper) {
+		if s.runtime.Mesh.IsConnected(keyper) {
+			response = append(response, keyper[:]...)
+		}
 	}
 	return response, nil
 }
 
 func (s *server) runConnectivitySurvey(ctx context.Context) error {
 	for wakeup.Sleep(ctx, connectivityInterval) {
-		var remote map[network.Identity]bool
+		var remote keyperRoutes
 		if roster := s.follower.GetChain().GetLatestRoster(); s.group.IsLeader() && len(s.listConnectedKeypers(roster)) < roster.Threshold {
 			remote = s.fetchRemoteKeypers(ctx)
 		}
@@ -52,7 +57,7 @@ func (s *server) runConnectivitySurvey(ctx context.Context) error {
 }
 
 // fetchRemoteKeypers returns the keypers that are connected to the registry nodes that answer.
-func (s *server) fetchRemoteKeypers(ctx context.Context) map[network.Identity]bool {
+func (s *server) fetchRemoteKeypers(ctx context.Context) keyperRoutes {
 	ctx, cancel := context.WithTimeout(ctx, connectivityInterval)
 	defer cancel()
 	const identitySize = len(network.Identity{})
@@ -67,9 +72,11 @@ func (s *server) fetchRemoteKeypers(ctx context.Context) map[network.Identity]bo
 		})
 	}
 	calls.Wait()
-	keypers := map[network.Identity]bool{}
-	for identity := range slices.Chunk(slices.Concat(responses...), identitySize) {
-		keypers[network.Identity(identity)] = true
+	routes := keyperRoutes{}
+	for index, response := range responses {
+		for identity := range slices.Chunk(response, identitySize) {
+			routes[network.Identity(identity)] = append(routes[network.Identity(identity)], peers[index])
+		}
 	}
-	return keypers
+	return routes
 }

@@ -68,7 +68,7 @@ type server struct {
 	boardCopyResults atomic.Pointer[map[uint64]error]
 	boardCopyDue     chan struct{}
 	// remoteKeypers holds the keypers of the other registry nodes, while this one leads and reaches too few.
-	remoteKeypers atomic.Pointer[map[network.Identity]bool]
+	remoteKeypers atomic.Pointer[keyperRoutes]
 }
 
 // Setup builds a registry node on runtime.
@@ -87,6 +87,8 @@ func Setup(runtime *node.Runtime) error {
 	if s.auctions, err = auctionlog.New(runtime.GetHost(), runtime.Data, source); err != nil {
 		return err
 	}
+	relay := newKeyperRelay(s)
+	s.auctions.SetCaller(relay)
 	s.current, s.boardCopyDue = make(chan struct{}), make(chan struct{}, 1)
 	// A replica that reports itself caught up must already serve every roster and entry that it has applied.
 	if s.machine, err = newMachine(runtime.Chain, s.publishSchedule); err != nil {
@@ -138,7 +140,8 @@ func Setup(runtime *node.Runtime) error {
 	}
 
 	sequencer.Start(sequencer.Config{
-		Host: runtime.GetHost(), Key: runtime.Keys.Identity, Auctions: s.auctions, Follower: source, Keypers: s.keypers, Group: s.group,
+		Host: runtime.GetHost(), Key: runtime.Keys.Identity, Auctions: s.auctions, Follower: source, Group: s.group,
+		Caller: relay, Keypers: quorum.NewRelayedClient(runtime, source, relay),
 		ReadClock: s.clock.readTimeAndRound, ListSharings: s.listSharings, RequestKey: s.requestLongTermKey, IsRevoked: generations.IsCredentialRevoked,
 	})
 	source.SetSource(s)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -39,6 +40,7 @@ type Follower interface {
 type Log struct {
 	*Copy
 	host         node.Host
+	caller       transport.Caller
 	follower     Follower
 	fetcher      *fetcher
 	reads        readIndexBatcher
@@ -70,8 +72,14 @@ func New(host node.Host, data *datadir.Directory, follower Follower) (*Log, erro
 		})
 		return count
 	})
-	return &Log{Copy: local, host: host, follower: follower, fetcher: startFetcher(host, local, follower), commandSlots: semaphore.NewWeighted(maxActiveCommands)}, nil
+	return &Log{
+		Copy: local, host: host, caller: host.Mesh, follower: follower,
+		fetcher: startFetcher(host, local, follower), commandSlots: semaphore.NewWeighted(maxActiveCommands),
+	}, nil
 }
+
+// SetCaller replaces the mesh in the calls of Survey. It may be called only during setup.
+func (l *Log) SetCaller(caller transport.Caller) { l.caller = caller }
 
 // FetchFrom has the records after the head fetched from peer, which seems to have some. It does not block.
 func (l *Log) FetchFrom(peer network.Identity) { l.fetcher.recordHead(peer, l.GetIndex()+1) }

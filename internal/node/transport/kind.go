@@ -223,6 +223,9 @@ const (
 	KindAuctionUnfinished
 )
 
+// KindKeyperRelay has a registry node pass a call of the auction log to a keyper that the sender does not reach.
+const KindKeyperRelay Kind = 175
+
 // kindSpecs lists every kind.
 var kindSpecs = [256]kindSpec{
 	// Replication.
@@ -295,6 +298,7 @@ var kindSpecs = [256]kindSpec{
 	KindAuctionKeyRequest:   {"auction key request", Bulk, replicas, 0, 5},
 	KindAuctionReadIndex:    {"auction read index", Live, replicas, 0, 5},
 	KindAuctionUnfinished:   {"auction unfinished", Live, replicas, 0, 6},
+	KindKeyperRelay:         {"keyper relay", Bulk, registries, 4 << 20, 6},
 
 	// Denials.
 	KindDenial:       {"denial", Live, registries, 128, 5},

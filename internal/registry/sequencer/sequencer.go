@@ -53,8 +53,10 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	Auctions *auctionlog.Log
 	Follower *registrysync.Follower
-	Keypers  *quorum.Client
 	Group    *replication.Group
+	// Caller and Keypers also reach a keyper to which only another registry node is connected.
+	Caller  transport.Caller
+	Keypers *quorum.Client
 	// ReadClock returns the registry's time, and a round above which this node has ticked none.
 	ReadClock func() (now time.Time, round network.Round, ok bool)
 	// ListSharings returns the endorsed long-term epochs in ascending order, without I/O.
@@ -207,7 +209,7 @@ func (s *sequencer) finishRecord(ctx context.Context, probed *auction.Certificat
 		committees = append(committees, voteList{record.SuccessorVersion, &record.SuccessorVotes})
 	}
 	vote := signatureRequest{transport.KindAuctionSign, record.Encode(), network.RoleKeyper, hash}
-	if err := vote.collect(ctx, s.Mesh, chain, committees...); err != nil {
+	if err := vote.collect(ctx, s.Caller, chain, committees...); err != nil {
 		return err
 	}
 	return s.Auctions.Append(ctx, record)
