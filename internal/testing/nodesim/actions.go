@@ -33,6 +33,8 @@ var actions = []action{
 	{name: "pause", weight: 3, run: (*simulation).pauseProcesses},
 	{name: "wrong clock", weight: 2, run: (*simulation).stepClocks},
 	{name: "partition", weight: 5, run: (*simulation).partitionNetwork},
+	{name: "partition at a leader", weight: 3, run: (*simulation).partitionLeader},
+	{name: "partition of gateways and keypers", weight: 1, run: (*simulation).partitionGatewaysFromKeypers},
 	{name: "slow link", weight: 2, run: (*simulation).slowLinks},
 	{name: "lossy link", weight: 2, run: (*simulation).dropPackets},
 	{name: "dropped connections", weight: 2, run: (*simulation).dropConnections},
@@ -45,6 +47,7 @@ var actions = []action{
 	{name: "lost minority", weight: 3, run: (*simulation).loseMinority, losesData: true},
 	{name: "lost majority", weight: 3, run: (*simulation).loseMajority, losesData: true, mayRecover: true},
 	{name: restoreOfBothGroups, weight: 1, run: (*simulation).restoreBothGroups, losesData: true, mayRecover: true},
+	{name: restoreWithWipedKeypers, weight: 1, run: (*simulation).restoreBothGroupsAndWipeKeypers, losesData: true, mayRecover: true},
 	{name: "overlapping power loss", weight: 2, run: (*simulation).cutPowerOfHolders},
 	{name: "rollback", weight: 3, run: (*simulation).rollBackMajority, losesData: true, mayRecover: true},
 	{name: restoreOfBothGroups, weight: 2, run: (*simulation).rollBackBothGroups, losesData: true, mayRecover: true},
@@ -64,6 +67,7 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 	s.printEvent("the load starts")
 	s.healsAt, s.recordHeldProofs = time.Now().Add(healingOffset), recordHeldProofs
 	go s.monitorNodes()
+	go s.watchDelayedRoutes()
 	go s.takeBackups()
 	for _, selected := range append([]*group{s.cluster.registry}, s.cluster.markets...) {
 		go s.followAdvice(selected)
@@ -78,6 +82,9 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 	var steps sync.WaitGroup
 	steps.Go(func() { s.submitDistantBid(rand.New(rand.NewPCG(s.Seed, 1))) })
 	steps.Go(func() { s.runSession(rand.New(rand.NewPCG(s.Seed, 40))) })
+	if s.plan.hasConsumer {
+		steps.Go(func() { s.runConsumer(rand.New(rand.NewPCG(s.Seed, 2))) })
+	}
 	if s.Seed >= firstBatchedSeed {
 		steps.Go(func() { s.activateBatchedProofs(rand.New(rand.NewPCG(s.Seed, 220))) })
 	}
@@ -142,6 +149,7 @@ func reserveMachines(candidates machines) (reserved machines, release func()) {
 // holdFault prints a fault that is in force, and waits for the step's duration.
 // Meanwhile the machines in impaired do not count as up and connected.
 func (s *simulation) holdFault(current *step, description string, impaired machines) {
+	s.hadFault = true
 	s.printEvent("%s", description)
 	s.impairMachines(impaired, +1)
 	time.Sleep(current.duration)

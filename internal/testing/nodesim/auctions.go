@@ -139,9 +139,12 @@ func encodePermissions(permissions proof.AuctionPermissions) (encoded uint8) {
 
 // sendCommand repeats a command until it is acknowledged or refused. It returns nil unless it is acknowledged.
 func (r *auctionRun) sendCommand(ctx context.Context, action string, version uint64, send func(context.Context) (*client.Auction, error)) (changed *client.Auction) {
+	// After a short timeout, the repetition meets the first attempt before that holds.
+	timeout := drawElement(r.random, auctionCallTimeout, drawDuration(r.random, time.Millisecond, time.Second))
 	_ = retryUntilDone(ctx, func() (err error) { // finishAuction reports a network that makes no progress.
-		ctx, cancel := context.WithTimeout(ctx, auctionCallTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
+		timeout = auctionCallTimeout
 		change := checker.AuctionChange{Version: version, IsHalt: action == "halt", SentAt: checker.Now()}
 		changed, err = send(ctx)
 		r.printEvent("exchange: %s of %s returns %.150q", action, r.record.Name, fmt.Sprint(err))

@@ -126,7 +126,7 @@ func (s *simulation) replaceMinority(current *step, change diskChange) {
 			return member.hasData() && member != candidate && !slices.Contains(targets, member)
 		}
 		// Only the keypers can reveal a restore of both groups, and a small committee has no copy to spare.
-		isWitness := candidate.group == s.cluster.keypers && s.plan.hasAction(restoreOfBothGroups)
+		isWitness := candidate.group == s.cluster.keypers && s.plan.hasAction(restoreOfBothGroups, restoreWithWipedKeypers)
 		if !candidate.isReserved && !isWitness && candidate.group != s.cluster.openers && candidate.group.hasQuorum(keepsData) {
 			targets = append(targets, candidate)
 		}
@@ -193,7 +193,10 @@ func (s *simulation) loseMajority(current *step) {
 	})
 }
 
-const restoreOfBothGroups = "restore of both groups"
+const (
+	restoreOfBothGroups     = "restore of both groups"
+	restoreWithWipedKeypers = "restore of both groups with wiped keypers"
+)
 
 func (s *simulation) restoreBothGroups(current *step) {
 	gateways := s.drawMarket(current)
@@ -204,4 +207,23 @@ func (s *simulation) restoreBothGroups(current *step) {
 	targets, release := reserveMachines(candidates)
 	defer release()
 	s.replaceDisks(current, targets, s.drawRestore(current))
+}
+
+// restoreBothGroupsAndWipeKeypers wipes as many keypers as promise 4 tolerates if a threshold has confirmed each bid.
+// That is certain only before the first fault, so it wipes none afterwards.
+func (s *simulation) restoreBothGroupsAndWipeKeypers(current *step) {
+	keypers := s.cluster.keypers
+	candidates := slices.Concat(s.cluster.registry.listMembers(), s.drawMarket(current).listMembers())
+	if !s.hadFault && len(keypers.rosters) == 1 {
+		candidates = append(candidates, keypers.listMembers().shuffle(current.random)[:keypers.quorum-keypers.countTolerated()-1]...)
+	}
+	targets, release := reserveMachines(candidates)
+	defer release()
+	restore := s.drawRestore(current)
+	s.replaceDisks(current, targets, func(member *machine) string {
+		if member.group == keypers {
+			return wipeDisk(member)
+		}
+		return restore(member)
+	})
 }

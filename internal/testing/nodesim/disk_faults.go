@@ -5,8 +5,10 @@ import (
 	"time"
 )
 
-// A node whose syncs take longer than maxUsableSyncDelay does not count as up.
-const maxUsableSyncDelay = 30 * time.Millisecond
+// maxTimelySyncDelay is the bound in docs/promises.md for what cannot happen without a sync: a commit, a confirmation or a start.
+const maxTimelySyncDelay = 250 * time.Millisecond
+
+func (m *machine) hasTimelyDisk() bool { return m.slowDiskCount == 0 }
 
 func (s *simulation) slowDisks(current *step) {
 	targets, delay := s.drawTargets(current), drawDuration(current.random, 10*time.Millisecond, 5*time.Second)
@@ -16,11 +18,14 @@ func (s *simulation) slowDisks(current *step) {
 			member.disk.SetSyncDelay(member.syncDelay)
 		}
 	}
-	if delay > maxUsableSyncDelay {
-		s.impairMachines(targets, +1)
-		defer s.impairMachines(targets, -1)
-	}
 	addDelay(delay)
+	for _, member := range targets.filter(func(member *machine) bool { return member.syncDelay > maxTimelySyncDelay }) {
+		member.slowDiskCount++
+		defer func() {
+			member.slowDiskCount--
+			s.updateOutages()
+		}()
+	}
 	s.holdFault(current, fmt.Sprintf("sync delay of %s at %s", delay, targets), nil)
 	// The fault lasts until the syncs in progress have ended.
 	var longestDelay time.Duration

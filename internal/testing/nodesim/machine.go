@@ -53,6 +53,8 @@ type machine struct {
 	// impairmentCount counts the faults that make a running node unusable.
 	impairmentCount        int
 	hasFullDisk, isRetired bool
+	// slowDiskCount counts the faults that take the syncs beyond maxTimelySyncDelay.
+	slowDiskCount int
 	// absences lists when a keyper could not attest, or attested what it has lost since.
 	absences        []checker.Outage
 	damagedSegments []string
@@ -71,6 +73,8 @@ type process struct {
 	cancel   context.CancelFunc
 	exited   chan struct{}
 	isPaused bool
+	// isSetUp is set once the node has read its data directory.
+	isSetUp bool
 	// metrics is nil before the node's setup, and for a named market's gateway, whose registerer is wrapped.
 	metrics prometheus.Gatherer
 
@@ -95,8 +99,10 @@ func (m *machine) hasData() bool   { return !m.hasLostData }
 func (m *machine) isRunning() bool { return m.process != nil && !m.process.isPaused }
 func (m *machine) isLeader() bool  { return m.getStatus().GetRaftState() == "leader" }
 
-// isUsable reports whether the node counts as up and connected in the promises.
-func (m *machine) isUsable() bool { return m.isRunning() && m.impairmentCount == 0 && m.hasData() }
+// isUsable reports whether the node counts as up in the promises. A start counts at once, unless a fault slows its syncs.
+func (m *machine) isUsable() bool {
+	return m.isRunning() && m.impairmentCount == 0 && m.hasData() && (m.process.isSetUp || m.syncDelay <= maxHealthySyncDelay)
+}
 
 // getStatus returns nil if the node does not answer.
 func (m *machine) getStatus() *tuvalov1.NodeStatus {
@@ -139,7 +145,7 @@ func (m *machine) runServer(ctx context.Context, config node.Config, running *pr
 	}
 	return node.Run(ctx, m.Role, config, env, func(runtime *node.Runtime) error {
 		running.metrics, _ = runtime.Metrics.(prometheus.Gatherer)
-		defer func() { m.startedAt = time.Now() }()
+		defer func() { m.startedAt, running.isSetUp = time.Now(), true }()
 		err := cli.NodeSetups[m.Role](runtime)
 		if err == nil && m.Role == network.RoleKeyper {
 			m.wrapAnswers(runtime)

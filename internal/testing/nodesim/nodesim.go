@@ -46,6 +46,11 @@ type simulation struct {
 	plan    *plan
 	cluster *cluster
 	outages outageLog
+	// delayedUntil has the routes that carry a late segment.
+	delayedUntil map[route]time.Time
+	routeDelayed chan struct{}
+	// hadFault is set once any fault has started.
+	hadFault bool
 	// trace covers every transmission, every event and the clients' history.
 	trace hash.Hash
 
@@ -80,6 +85,7 @@ func Run(options Options) (violationCount int, err error) {
 		return 0, err
 	}
 	s.outages = outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}}
+	s.delayedUntil, s.routeDelayed, s.cluster.network.OnSegment = map[route]time.Time{}, make(chan struct{}, 1), s.recordSegment
 	s.chain = network.NewChain(s.cluster.genesis)
 	s.cluster.machines.start()
 	report, err := scenario.Run(context.Background(), &s.plan.scenario, scenario.Options{

@@ -79,7 +79,7 @@ func (s *simulation) recoverGroup(target *machine, flag string) {
 		// The operator gives up what only the other nodes hold.
 		loss.StartedAt = cmp.Or(loss.StartedAt, checker.Now())
 		for _, member := range selected.listMembers() {
-			if member != target && (!member.isUsable() || !target.isUsable()) {
+			if member != target && (!member.isUsable() || !target.isUsable() || !member.hasTimelyDisk() || !s.areConnected(member.host, target.host)) {
 				loss.LostNames = append(loss.LostNames, member.Name)
 			}
 		}

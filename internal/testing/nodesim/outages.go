@@ -26,34 +26,41 @@ func (s *simulation) updateOutages() {
 		}
 		return scenario.UpdateOutages(outages, isOutage, current)
 	}
-	isOutage := !keypers.hasQuorum((*machine).isUsable) || !registry.hasQuorum((*machine).isUsable) || s.isScheduleExhausted()
+	clients, usable := s.cluster.clientHost, s.cluster.machines.filter((*machine).isUsable)
+	// A DKG, an extension of the schedule and an auction's lock need a leader and syncs.
+	lacksLeader := !s.hasConnectedQuorums(clients, usable.filter((*machine).hasTimelyDisk), keypers, registry) ||
+		// After the healing, a missing leader excuses nothing.
+		time.Now().Before(s.healsAt) && !slices.ContainsFunc(selectLeader(registry), func(leader *machine) bool {
+			return leader.isUsable() && s.hasConnectedQuorums(leader.host, usable, registry)
+		})
+	isOutage := !s.hasConnectedQuorums(clients, usable, keypers, registry) || (s.isScheduleExhausted() && lacksLeader)
 	log.network = update("outage of the releases", log.network, isOutage, checker.Outage{
 		Start: now, BelowThreshold: keypers.countQuorums((*machine).isRunning) == 0, WithoutRegistry: registry.countQuorums((*machine).isRunning) == 0,
 	})
-	// After the healing, a missing leader excuses nothing.
-	lacksLeader := time.Now().Before(s.healsAt) && len(registry.listMembers().filter((*machine).isLeader).filter((*machine).isUsable)) == 0
 	log.leader = scenario.UpdateOutages(log.leader, lacksLeader, checker.Outage{Start: now})
 	for _, keyper := range keypers.listMembers() {
-		keyper.absences = scenario.UpdateOutages(keyper.absences, !keyper.isUsable(), checker.Outage{Start: now})
+		isAbsent := !keyper.isUsable() || !s.hasConnectedQuorums(keyper.host, usable, keypers, registry)
+		keyper.absences = scenario.UpdateOutages(keyper.absences, isAbsent, checker.Outage{Start: now})
 	}
 	hasFullDisk := func(member *machine) bool { return member.hasFullDisk }
+	// A close needs the syncs of a majority of the gateways, and of one keyper in any threshold.
+	lacksWitnesses := keypers.countQuorums(func(keyper *machine) bool { return !keyper.isUsable() || !keyper.hasTimelyDisk() }) > 0
 	for _, gateways := range s.cluster.markets {
-		name, lacksMajority := gateways.name, !gateways.hasQuorum((*machine).isUsable)
+		candidates := usable.filter(func(member *machine) bool { return member.group != gateways || member.hasTimelyDisk() })
+		name, lacksMajority := gateways.name, lacksWitnesses || !s.hasConnectedQuorums(clients, candidates, registry, gateways)
 		log.gateways[name] = update("outage of the "+name, log.gateways[name], lacksMajority, checker.Outage{Start: now})
 		lacksSpace := lacksMajority && len(gateways.listMembers().filter(hasFullDisk)) > 0
 		log.fullDisks[name] = update("no space at the "+name, log.fullDisks[name], lacksSpace, checker.Outage{Start: now})
 	}
 }
 
-// isScheduleExhausted reports whether the due round is beyond the schedule while the registry has no leader, which promise 3 excludes.
-// After the healing, a missing leader excuses nothing.
+// isScheduleExhausted reports whether the due round is beyond the schedule.
 func (s *simulation) isScheduleExhausted() bool {
 	last := &s.outages.lastScheduledRound
 	for _, keyper := range s.cluster.keypers.listMembers() {
 		*last = max(*last, network.Round(keyper.getStatus().GetLastScheduledRound()))
 	}
-	return *last > 0 && s.cluster.genesis.GetDueRound(time.Now()) > *last && time.Now().Before(s.healsAt) &&
-		len(s.cluster.registry.listMembers().filter((*machine).isLeader)) == 0
+	return *last > 0 && s.cluster.genesis.GetDueRound(time.Now()) > *last
 }
 
 // backdateAbsence follows the loss of a keyper's disk, which takes with it the attestations that no gateway could store yet.

@@ -22,7 +22,10 @@ const (
 	loadDuration   = 60 * time.Second
 )
 
-const namedMarket = "second"
+const (
+	namedMarket         = "second"
+	maxHealthySyncDelay = 8 * time.Millisecond
+)
 
 // The runs from firstBatchedSeed on select proof version 2. They have a period that gives batches, and short epochs.
 const firstBatchedSeed = 1_000_000
@@ -34,6 +37,7 @@ type plan struct {
 	ignoresUnreachable bool
 	// bidRetention is 0 for the default.
 	bidRetention time.Duration
+	hasConsumer  bool
 	// latency and syncDelay are those of healthy links and disks.
 	latency, syncDelay time.Duration
 	steps              []*step
@@ -50,6 +54,8 @@ type step struct {
 	source        *machine
 	// targets, unless it is nil, replaces the drawn targets.
 	targets machines
+	// peers, unless it is nil, holds the other ends of the targets' changed links.
+	peers machines
 	// random supplies the step's choices.
 	random *rand.Rand
 }
@@ -77,11 +83,13 @@ func drawPlan(seed uint64) *plan {
 	if seed >= firstBatchedSeed {
 		p.scenario.Network.Period.Duration, p.scenario.Network.EpochDuration.Duration = 500*time.Millisecond, 10*time.Second
 	}
-	random.IntN(2) // Without this draw, every recorded seed would have another plan.
+	p.hasConsumer = random.IntN(4) == 0
 	p.ignoresUnreachable = random.IntN(3) == 0
-	p.bidRetention = drawElement(random, 0, 0, 0, 40*time.Second)
+	if random.IntN(4) == 0 || p.hasConsumer {
+		p.bidRetention = 40 * time.Second
+	}
 	p.latency = drawDuration(random, 100*time.Microsecond, 30*time.Millisecond)
-	p.syncDelay = drawDuration(random, 200*time.Microsecond, 8*time.Millisecond)
+	p.syncDelay = drawDuration(random, 200*time.Microsecond, maxHealthySyncDelay)
 	for _, market := range append([]string{network.DefaultMarketName}, p.scenario.Network.Markets...) {
 		p.scenario.Loads = append(p.scenario.Loads, drawLoads(random, market)...)
 	}
@@ -141,11 +149,15 @@ func drawSteps(random *rand.Rand) (steps []*step) {
 		})
 	}
 	slices.SortStableFunc(steps, func(first, second *step) int { return cmp.Compare(first.offset, second.offset) })
+	// This action wipes keypers only as the first fault.
+	if index := slices.IndexFunc(steps, func(planned *step) bool { return planned.action.name == restoreWithWipedKeypers }); index > 0 {
+		steps[0].action, steps[0].waitsForEvent, steps[index].action = steps[index].action, false, steps[0].action
+	}
 	return steps
 }
 
-func (p *plan) hasAction(name string) bool {
-	return slices.ContainsFunc(p.steps, func(planned *step) bool { return planned.action.name == name })
+func (p *plan) hasAction(names ...string) bool {
+	return slices.ContainsFunc(p.steps, func(planned *step) bool { return slices.Contains(names, planned.action.name) })
 }
 
 func (p *plan) mayRecover() bool {

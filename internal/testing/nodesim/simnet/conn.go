@@ -84,8 +84,9 @@ func (h *Host) newConn(port uint16) *conn {
 
 func drawDuration(limit time.Duration) time.Duration { return rand.N(limit + 1) }
 
-func (l Link) drawDelay() time.Duration {
-	delay := l.Latency + drawDuration(l.Jitter)
+func (l Link) drawLatency() time.Duration { return l.Latency + drawDuration(l.Jitter) }
+
+func (l Link) drawRetransmissionDelay() (delay time.Duration) {
 	for timeout := retransmissionTimeout; timeout <= maxRetransmissionTimeout && rand.Float64() < l.LossRate; timeout *= 2 {
 		delay += timeout
 	}
@@ -110,11 +111,12 @@ func (c *conn) transmitSegments(delay time.Duration) {
 			sentAt = sentAt.Add(queueDelay + time.Duration(len(sent.data))*time.Second/time.Duration(link.BytesPerSecond))
 			c.host.busyUntil[target] = sentAt
 		}
-		sent.arrivesAt = sentAt.Add(link.drawDelay())
-		for _, host := range []*Host{c.host, target} {
-			if sent.arrivesAt.After(host.lastArrival) {
-				host.lastArrival = sent.arrivesAt
-			}
+		sendDelay, retransmissionDelay := time.Until(sentAt)-delay+link.drawLatency(), delay+link.drawRetransmissionDelay()
+		if sent.arrivesAt = time.Now().Add(sendDelay + retransmissionDelay); sent.arrivesAt.After(c.host.lastArrivals[target]) {
+			c.host.lastArrivals[target] = sent.arrivesAt
+		}
+		if network.OnSegment != nil {
+			network.OnSegment(c.host, target, sendDelay, retransmissionDelay)
 		}
 		network.traceTransmission(c.host, target, len(sent.data))
 		c.peer.receiveSegment(sent)

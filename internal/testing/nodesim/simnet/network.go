@@ -45,6 +45,9 @@ type Rule func(from, to *Host, link *Link)
 
 // Network connects hosts. It is safe for concurrent use.
 type Network struct {
+	// OnSegment, if set, is called under the network's lock with the two parts of each segment's time to its arrival.
+	OnSegment func(from, to *Host, sendDelay, retransmissionDelay time.Duration)
+
 	trace io.Writer
 
 	// mutex also guards the hosts, listeners and connections.
@@ -69,11 +72,23 @@ func (n *Network) AddRule(rule Rule) (remove func()) {
 	}
 }
 
-func (n *Network) getLink(from, to *Host) (link Link) {
+// GetLink returns what the rules make of a link. It ignores whether the hosts have power.
+func (n *Network) GetLink(from, to *Host) Link {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.applyRules(from, to)
+}
+
+func (n *Network) getLink(from, to *Host) Link {
+	link := n.applyRules(from, to)
+	link.IsBlocked = link.IsBlocked || (from != to && (from.isOff || to.isOff))
+	return link
+}
+
+func (n *Network) applyRules(from, to *Host) (link Link) {
 	if from == to {
 		return link
 	}
-	link.IsBlocked = from.isOff || to.isOff
 	for _, rule := range n.rules {
 		(*rule)(from, to, &link)
 	}
@@ -108,8 +123,8 @@ type Host struct {
 	conns     []*conn
 	dialCount int
 	// busyUntil is when the link to each host will have sent its queue.
-	busyUntil   map[*Host]time.Time
-	lastArrival time.Time
+	busyUntil    map[*Host]time.Time
+	lastArrivals map[*Host]time.Time
 }
 
 // AddHost returns a new host. Its address is a loopback address, at which a node may serve without a certificate.
@@ -119,17 +134,17 @@ func (n *Network) AddHost() *Host {
 	number := len(n.hosts) + 1
 	host := &Host{
 		Address: netip.AddrFrom4([4]byte{127, 1, byte(number >> 8), byte(number)}),
-		network: n, listeners: map[uint16]*listener{}, busyUntil: map[*Host]time.Time{},
+		network: n, listeners: map[uint16]*listener{}, busyUntil: map[*Host]time.Time{}, lastArrivals: map[*Host]time.Time{},
 	}
 	n.hosts[host.Address] = host
 	return host
 }
 
-// GetLastArrival returns when all segments that are in flight from or to the host will have arrived.
-func (h *Host) GetLastArrival() time.Time {
+// GetLastArrival returns when all segments that are in flight from the host to peer will have arrived.
+func (h *Host) GetLastArrival(peer *Host) time.Time {
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
-	return h.lastArrival
+	return h.lastArrivals[peer]
 }
 
 // CloseSockets closes all listeners and connections, as the end of the host's process does.
@@ -190,7 +205,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 		} else if hasSentHandshake {
 			return h.connect(peer, target)
 		} else {
-			hasSentHandshake, delay = true, outbound.drawDelay()+inbound.drawDelay()
+			hasSentHandshake, delay = true, outbound.drawLatency()+outbound.drawRetransmissionDelay()+inbound.drawLatency()+inbound.drawRetransmissionDelay()
 		}
 		h.network.mutex.Unlock()
 		isWaiting := wakeup.Sleep(ctx, delay)

@@ -107,6 +107,6 @@ func TestBandwidthAddsToTheLatency(t *testing.T) {
 		_, err := io.ReadFull(f.accepted, make([]byte, 4))
 		require.NoError(t, err)
 		require.Equal(t, 2*time.Second+latency, time.Since(sentAt))
-		require.Equal(t, time.Now(), f.server.GetLastArrival())
+		require.Equal(t, time.Now(), f.client.GetLastArrival(f.server))
 	})
 }
