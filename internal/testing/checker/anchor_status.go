@@ -2,6 +2,7 @@ package checker
 
 import (
 	"crypto/ed25519"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,13 @@ import (
 
 // startDelay is how long after the start of a process or a generation a round can be due that its predecessor may have signed.
 const startDelay = 3 * time.Second
+
+const (
+	// A gateway asks about an undecided round at intervals that double up to maxInquiryInterval.
+	maxInquiryInterval = 64 * time.Second
+	// decisionDuration is the time from such a question to the commit of the decision.
+	decisionDuration = 6 * time.Second
+)
 
 // anchorAnswer is what one answer says about the anchor of a round.
 type anchorAnswer struct {
@@ -68,30 +76,52 @@ func (c *checker) checkAnchorStatuses(answers []anchorAnswer) {
 
 // mayStayUndecided reports whether no process can tell that round has no countersignature, unless it was decided before.
 // After a restart of a registry majority, which may be a restore, only a late close shows that.
+// A restart or a loss excuses nothing if the round should have been decided by then.
 func (c *checker) mayStayUndecided(round network.Round) bool {
-	due := c.GetTriggerTime(round)
-	if c.RegistryLostAt != 0 && due <= c.RegistryLostAt.Add(startDelay) {
+	due, assignment := c.GetTriggerTime(round), c.findAssignment(round)
+	deadline := c.getDecisionDeadline(due)
+	hasRestarted := assignment != nil && c.hasMajorityRestarted(assignment.Registries, due.Add(-startDelay), deadline)
+	if c.RegistryLostAt != 0 && due <= c.RegistryLostAt.Add(startDelay) && (c.RegistryLostAt <= deadline || hasRestarted) {
 		return true // Too few nodes have the records that a denial needs.
 	}
-	assignment := c.findAssignment(round)
-	return assignment != nil && c.hasMajorityRestarted(assignment.Registries, due.Add(-startDelay)) && !c.isKnownToCloseLate(due)
+	return hasRestarted && !c.isKnownToCloseLate(due)
 }
 
-func (c *checker) hasMajorityRestarted(nodes []network.Identity, since Instant) bool {
-	if c.Restarts == nil {
-		return slices.ContainsFunc(c.Outages, func(outage Outage) bool { return since <= outage.End })
+// getDecisionDeadline returns when the gateways must have committed the decision about a round, for good.
+func (c *checker) getDecisionDeadline(due Instant) Instant {
+	if slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool { return due <= recovery.LostAt }) {
+		return math.MaxInt64 // The recovery may have lost it.
 	}
-	restarted := slices.DeleteFunc(slices.Clone(nodes), func(node network.Identity) bool { return c.Restarts[node] < since })
-	return 2*len(restarted) > len(nodes)
+	outages := sortOutages(append(listOpeningOutages(c.History), c.RegistryAbsences...))
+	for start := due; ; {
+		duration := min(start.Sub(due), maxInquiryInterval) + decisionDuration
+		next := skipOutages(outages, start, duration)
+		if next == start {
+			return start.Add(duration)
+		}
+		start = next
+	}
+}
+
+func (c *checker) countRestarted(nodes []network.Identity, since, until Instant) (count int) {
+	for _, node := range nodes {
+		if slices.ContainsFunc(c.Restarts[node], func(restartedAt Instant) bool { return since <= restartedAt && restartedAt <= until }) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *checker) hasMajorityRestarted(nodes []network.Identity, since, until Instant) bool {
+	if c.Restarts == nil {
+		return slices.ContainsFunc(c.Outages, func(outage Outage) bool { return since <= outage.End && outage.Start <= until })
+	}
+	return 2*c.countRestarted(nodes, since, until) > len(nodes)
 }
 
 func (c *checker) hasRunningGatewayMajority(since Instant) bool {
-	if c.Restarts == nil {
-		return false
-	}
 	voters := slices.DeleteFunc(slices.Clone(c.Gateways), func(gateway network.Identity) bool { return slices.Contains(c.NonVoters, gateway) })
-	running := slices.DeleteFunc(slices.Clone(voters), func(gateway network.Identity) bool { return c.Restarts[gateway] >= since })
-	return 2*len(running) > len(voters)
+	return c.Restarts != nil && 2*c.countRestarted(voters, since, math.MaxInt64) < len(voters)
 }
 
 // isKnownToCloseLate reports whether a round is due too long after the start of a registry outage

@@ -29,10 +29,10 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 	// leaveUndecided stops stoppedCount registry nodes at offset from the last round's trigger time, until just after that time.
 	leaveUndecided := func(h *History, stoppedCount int, offset time.Duration) {
 		due := h.GetTriggerTime(h.LastRound)
-		h.Proofs[len(h.Proofs)-1].AnchorStatus, h.Restarts = proof.Undecided, map[network.Identity]Instant{}
+		h.Proofs[len(h.Proofs)-1].AnchorStatus, h.Restarts = proof.Undecided, map[network.Identity][]Instant{}
 		h.Outages = []Outage{{Start: due.Add(offset), End: due + 1, WithoutRegistry: true}}
 		for _, node := range h.Assignments[0].Registries[:stoppedCount] {
-			h.Restarts[node] = due + 1
+			h.Restarts[node] = []Instant{due + 1}
 		}
 	}
 	// loseRegistry leaves the last round undecided, and starts a registry majority without records at offset from its trigger time.
@@ -99,16 +99,41 @@ func TestRoundsWithinARegistryOutageMustBeDecidedUnlessTheGatewaysRestart(t *tes
 	c.Assignments = []Assignment{{FirstRound: 1, LastRound: 100, Registries: []network.Identity{node}}}
 	c.Gateways, c.NonVoters = []network.Identity{{2}, {3}, {4}, {5}}, []network.Identity{{5}}
 	start, end := c.GetTriggerTime(10), c.GetTriggerTime(20)
-	c.Outages, c.Restarts = []Outage{{Start: start, End: end, WithoutRegistry: true}}, map[network.Identity]Instant{node: end}
-	for round, expected := range map[network.Round]bool{11: true, 12: false, 19: false, 23: true, 24: false} {
+	c.Outages, c.Restarts = []Outage{{Start: start, End: end, WithoutRegistry: true}}, map[network.Identity][]Instant{node: {end}}
+	for round, expected := range map[network.Round]bool{3: false, 5: true, 11: true, 12: false, 19: false, 23: true, 24: false} {
 		require.Equal(t, expected, c.mayStayUndecided(round), "round %d", round)
 	}
-	c.Restarts[c.Gateways[0]], c.Restarts[c.NonVoters[0]] = end, end
+	c.Restarts[c.Gateways[0]], c.Restarts[c.NonVoters[0]] = []Instant{end}, []Instant{end}
 	require.False(t, c.mayStayUndecided(12), "a minority of the voters has restarted")
-	c.Restarts[c.Gateways[1]] = start
+	c.Restarts[c.Gateways[1]] = []Instant{start}
 	require.True(t, c.mayStayUndecided(12), "a majority has restarted in the outage")
-	c.Restarts[c.Gateways[1]] = start.Add(-startDelay - 1)
+	c.Restarts[c.Gateways[1]] = []Instant{start.Add(-startDelay - 1)}
 	require.False(t, c.mayStayUndecided(12), "a majority has been running since before the outage")
 	c.GatewayOutages = []Outage{{Start: end, End: end + 1}}
 	require.True(t, c.mayStayUndecided(12))
+}
+
+func TestRestartAfterTheDeadlineOfADecisionExcusesNothing(t *testing.T) {
+	// Times are seconds, and the round is due at second 10.
+	toInstant := func(seconds int) Instant { return Instant(seconds) * Instant(time.Second) }
+	node := network.Identity{1}
+	for _, test := range []struct {
+		absenceEnd, deadline int
+	}{{0, 16}, {20, 36}, {200, 270}} {
+		for _, delay := range []Instant{0, 1} {
+			c := &checker{History: &History{Genesis: network.Genesis{Time: time.Unix(1, 0), PeriodMillis: 1000}}}
+			c.Assignments = []Assignment{{FirstRound: 1, LastRound: 100, Registries: []network.Identity{node}}}
+			c.RegistryAbsences = []Outage{{End: toInstant(test.absenceEnd)}}
+			restartedAt := toInstant(test.deadline) + delay
+			c.Restarts = map[network.Identity][]Instant{node: {restartedAt, toInstant(1000)}}
+			require.Equal(t, delay == 0, c.mayStayUndecided(10), "restart, %+v", test)
+			c.RegistryLostAt = restartedAt
+			require.Equal(t, delay == 0, c.mayStayUndecided(10), "loss, %+v", test)
+			c.Restarts, c.Outages = nil, []Outage{{Start: restartedAt + 1, End: toInstant(1000)}}
+			c.RegistryLostAt = 0
+			require.False(t, c.mayStayUndecided(10), "outage file, %+v", test)
+			c.Recoveries = []Recovery{{LostAt: toInstant(2000)}}
+			require.True(t, c.mayStayUndecided(10), "recovery of the gateways, %+v", test)
+		}
+	}
 }

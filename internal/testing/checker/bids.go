@@ -2,7 +2,6 @@ package checker
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -23,17 +22,16 @@ func (c *checker) checkSubmissions() {
 			c.report("wrong_refusal", "bid %x was refused as too late before the cutoff of round %d", bid.ID, bid.Round)
 		case bid.IsRefusedAsMarked && !c.isMarked(bid.Round, bid.AnsweredAt):
 			c.report("wrong_refusal", "bid %x was refused because of a mark, but round %d has none", bid.ID, bid.Round)
-		case bid.Outcome == OutcomeRefused, bid.Outcome == OutcomeUnscheduled && !c.isAfterOutage(bid.AnsweredAt):
+		case bid.Outcome == OutcomeRefused, bid.Outcome == OutcomeUnscheduled && !c.mayLackSchedule(bid.AnsweredAt):
 			c.report("wrong_refusal", "bid %x for round %d: %s", bid.ID, bid.Round, bid.Error)
 		}
 	}
 }
 
-// isAfterOutage reports whether an outage, which stops the schedule, can still have affected it at instant.
-func (c *checker) isAfterOutage(instant Instant) bool {
-	epochDuration := time.Duration(c.Genesis.EpochRounds) * time.Duration(c.Genesis.PeriodMillis) * time.Millisecond
-	return slices.ContainsFunc(c.Outages, func(outage Outage) bool {
-		return outage.Start < instant && instant < outage.End.Add(epochDuration+ReleaseDeadline)
+// mayLackSchedule reports whether the registry could not extend the schedule at some time within ReleaseDeadline before instant.
+func (c *checker) mayLackSchedule(instant Instant) bool {
+	return slices.ContainsFunc(c.ScheduleOutages, func(outage Outage) bool {
+		return outage.Start < instant && instant < outage.End.Add(ReleaseDeadline)
 	})
 }
 

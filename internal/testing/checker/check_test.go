@@ -71,6 +71,23 @@ func TestEachCheckFindsItsMutation(t *testing.T) {
 			h.Proofs[0].Attestations[1].HeldAtMillis += 1100
 			h.Proofs[0].Attestations[2].HeldAtMillis += 1100
 		}},
+		{"early_opened_at", func(h *History) {
+			h.UnservedRounds = []UnservedRound{{Round: 2, At: h.GetTriggerTime(3).Add(15 * time.Millisecond)}}
+		}},
+		{"late_opened_at", func(h *History) {
+			h.Outages = []Outage{{Start: h.GetTriggerTime(1), End: h.GetTriggerTime(2)}}
+			h.Proofs[0].Attestations[1].HeldAtMillis += 2100
+			h.Proofs[0].Attestations[2].HeldAtMillis += 2100
+		}},
+		{"wrong_refusal", func(h *History) {
+			// The outage leaves enough keypers to extend the schedule.
+			h.Outages = []Outage{{Start: h.Bids[0].SentAt, End: h.GetTriggerTime(9)}}
+			h.Bids[0].Outcome = OutcomeUnscheduled
+		}},
+		{"wrong_refusal", func(h *History) {
+			h.ScheduleOutages = []Outage{{Start: 1, End: h.Bids[0].AnsweredAt.Add(-ReleaseDeadline)}}
+			h.Bids[0].Outcome = OutcomeUnscheduled
+		}},
 		{"wrong_round", func(h *History) { h.Queries[0].Round = 2 }},
 		{"release_denied", func(h *History) { h.Queries[1].Retryable = false }},
 		{"out_of_order", func(h *History) { h.Streams[0].Deliveries = slices.Delete(h.Streams[0].Deliveries, 1, 2) }},
@@ -79,7 +96,7 @@ func TestEachCheckFindsItsMutation(t *testing.T) {
 		{"missing_release", func(h *History) { h.Streams[0].Deliveries = h.Streams[0].Deliveries[:2] }},
 		{"missing_release", func(h *History) { h.Streams = append(h.Streams, Stream{Final: true}) }},
 		{"wrong_refusal", func(h *History) {
-			h.Outages = []Outage{{Start: h.GetTriggerTime(8), End: h.GetTriggerTime(9)}}
+			h.ScheduleOutages = []Outage{{Start: h.GetTriggerTime(8), End: h.GetTriggerTime(9)}}
 			h.Bids[0].Outcome = OutcomeUnscheduled
 		}},
 		{"bid_after_key", func(h *History) { h.Bids[0].SentAt = h.GetTriggerTime(2) }},
@@ -134,6 +151,23 @@ func TestDeadlineStartsWhenTheOutageEnds(t *testing.T) {
 	}
 	history.Streams[0].Deliveries[2].ReceivedAt++
 	if violations := Check(history); len(violations) != 1 {
+		t.Fatal(violations)
+	}
+}
+
+func TestOutagesExcuseWhatTheyCause(t *testing.T) {
+	history := createHistory(networktest.New(t, networktest.Options{}))
+	history.UnservedRounds = []UnservedRound{{Round: 3, At: history.GetTriggerTime(3)}, {Round: 4, At: history.GetTriggerTime(9)}}
+	history.ScheduleOutages = []Outage{{Start: 1, End: history.GetTriggerTime(1)}}
+	history.Bids = append(history.Bids, Bid{Round: 200, AnsweredAt: history.GetTriggerTime(1).Add(ReleaseDeadline) - 1, Outcome: OutcomeUnscheduled})
+	history.Outages = []Outage{{Start: history.GetTriggerTime(1), End: history.GetTriggerTime(2)}}
+	history.Proofs[0].Attestations[1].HeldAtMillis += 1900
+	history.Proofs[0].Attestations[2].HeldAtMillis += 1900
+	// The changed times break only their signatures.
+	isOfSignature := func(violation Violation) bool {
+		return violation.Check == "invalid_proof" || violation.Check == "missing_attestation"
+	}
+	if violations := slices.DeleteFunc(Check(history), isOfSignature); len(violations) > 0 {
 		t.Fatal(violations)
 	}
 }

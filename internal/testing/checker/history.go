@@ -68,13 +68,17 @@ type History struct {
 	GatewayOutages []Outage
 	// LeaderOutages lists when the registry had no leader, which suspends only the deadline of an auction.
 	LeaderOutages []Outage
+	// ScheduleOutages lists when the registry had no leader or reached too few keypers to extend the schedule.
+	ScheduleOutages []Outage
+	// RegistryAbsences lists when any registry node was not up and connected, which delays the decision about an anchor.
+	RegistryAbsences []Outage
 	// Recoveries are those of this market, in order of time. Gateways may sign their marks.
 	Recoveries []Recovery
 	Gateways   []network.Identity
 	// NonVoters holds those of Gateways that have no vote in the last roster.
 	NonVoters []network.Identity
-	// Restarts holds the time of each node's last restart. If it is nil, any outage may have restarted every node.
-	Restarts map[network.Identity]Instant
+	// Restarts holds the times of each node's restarts. If it is nil, any outage may have restarted every node.
+	Restarts map[network.Identity][]Instant
 	// FullDisks lists when full disks left no majority of the gateways that could store a bid.
 	FullDisks []Outage
 	// KeyperAbsences lists when each keyper could not attest, or attested what it has lost since. Only the node simulation knows that.
@@ -93,6 +97,8 @@ type History struct {
 	Streams     []Stream
 	Openings    []Opening
 	Proofs      []Proof
+	// UnservedRounds is in order of time. It covers the nodes of all markets.
+	UnservedRounds []UnservedRound
 	// Absent lists keypers that were down at the end, whose attestations may be missing.
 	Absent []network.Identity
 	// InvalidShareCount sums the shares that any node found invalid. A BLS share is
@@ -203,6 +209,12 @@ type Query struct {
 	Error     string
 }
 
+// UnservedRound states that no keyper or gateway served Round, or a later one, at the instant At.
+type UnservedRound struct {
+	Round network.Round
+	At    Instant
+}
+
 // Stream is what one subscriber received, starting at History.FirstRound.
 type Stream struct {
 	Name       string
@@ -227,8 +239,10 @@ type Opening struct {
 	PlaintextAt Instant
 	// Live marks the SDK's stream of opened rounds. Other openings are repeated later, at Node.
 	Live bool
-	Node string
-	Bids []OpenedBid
+	// IsSeparate marks the SDK's opening of a round that its stream held behind an earlier one.
+	IsSeparate bool
+	Node       string
+	Bids       []OpenedBid
 	// ByteCount is the size of the payloads of a live opening.
 	ByteCount    int
 	Anchor       *proof.Anchor

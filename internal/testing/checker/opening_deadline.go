@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
@@ -16,11 +18,17 @@ const (
 
 // checkOpeningDeadlines checks that each released round opened in time (promise 8).
 //
-// Rounds are delivered in order, so no deadline precedes that of the previous round. The times of
-// their pairings and bytes add up only within a backlog. Otherwise a network that falls further
-// behind with every round would pass.
+// The stream delivers rounds in order, so none of its deadlines precedes that of the previous round. Outside a
+// backlog, a round must also meet its own deadline, on the stream or separately. The times of pairings and
+// bytes add up only within a backlog. Otherwise a network that falls further behind with every round would pass.
 func (c *checker) checkOpeningDeadlines() {
 	outages := listOpeningOutages(c.History)
+	separateTimes := map[network.Round]Instant{}
+	for _, opening := range c.Openings {
+		if opening.IsSeparate {
+			separateTimes[opening.Release.Round] = opening.ReceivedAt
+		}
+	}
 	var liveDeadline, backlogDeadline, backlogEnd Instant
 	for _, opening := range c.Openings {
 		if !opening.Live {
@@ -30,13 +38,18 @@ func (c *checker) checkOpeningDeadlines() {
 		due, releasedAt := c.GetTriggerTime(round), c.firstObservations[round].seenAt
 		workDuration := time.Duration(len(opening.Bids))*pairingDuration + time.Duration(opening.ByteCount)*byteDuration
 		start := skipOutages(outages, releasedAt, OpeningDeadline+workDuration)
-		liveDeadline = max(liveDeadline, start.Add(OpeningDeadline+workDuration))
+		ownDeadline := start.Add(OpeningDeadline + workDuration)
+		liveDeadline = max(liveDeadline, ownDeadline)
 		if isInBacklog := skipOutages(outages, due, OpeningDeadline) > due || start < backlogEnd; isInBacklog {
 			backlogDeadline, backlogEnd = max(backlogDeadline, start.Add(OpeningDeadline)).Add(workDuration), opening.ReceivedAt
 		} else {
 			backlogDeadline = 0
 		}
-		if excess := opening.ReceivedAt.Sub(max(liveDeadline, backlogDeadline)); excess > 0 {
+		excess := opening.ReceivedAt.Sub(max(liveDeadline, backlogDeadline))
+		if backlogDeadline == 0 {
+			excess = max(excess, min(opening.ReceivedAt, cmp.Or(separateTimes[round], opening.ReceivedAt)).Sub(ownDeadline))
+		}
+		if excess > 0 {
 			c.report("late_opening", "round %d with %d bids opened %s after its release, which is %s late",
 				round, len(opening.Bids), opening.ReceivedAt.Sub(releasedAt).Round(time.Millisecond), excess.Round(time.Millisecond))
 		}

@@ -62,3 +62,20 @@ func TestOpeningDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestRoundBehindALargeOneKeepsItsOwnDeadline(t *testing.T) {
+	// Round 1 may take 53 s, and the stream delivers round 2 with it.
+	for separateDelay, expectedCount := range map[time.Duration]int{0: 1, OpeningDeadline: 0, OpeningDeadline + 1: 1} {
+		history := &History{Genesis: network.Genesis{Time: time.Unix(1, 0), PeriodMillis: 1000}}
+		c := &checker{History: history, firstObservations: map[network.Round]firstObservation{}}
+		for round := network.Round(1); round <= 2; round++ {
+			c.firstObservations[round] = firstObservation{seenAt: history.GetTriggerTime(round)}
+			history.Openings = append(history.Openings, Opening{Release: network.Release{Round: round}, Live: true, ReceivedAt: history.GetTriggerTime(50)})
+		}
+		if history.Openings[0].Bids = make([]OpenedBid, 500_000); separateDelay > 0 {
+			history.Openings = append(history.Openings, Opening{Release: network.Release{Round: 2}, IsSeparate: true, ReceivedAt: history.GetTriggerTime(2).Add(separateDelay)})
+		}
+		c.checkOpeningDeadlines()
+		require.Len(t, c.violations, expectedCount, "separate opening after %s", separateDelay)
+	}
+}

@@ -81,22 +81,25 @@ func (c *checker) checkOpenedAt(proof *Proof) {
 			earliest = outage.End
 		}
 	}
+	for _, unserved := range c.UnservedRounds {
+		if unserved.Round <= round {
+			earliest = max(earliest, unserved.At)
+		}
+	}
 	if early := earliest.Sub(openedAt); early > c.ClockTolerance || openedAt < due {
 		c.report("early_opened_at", "round %d: opened_at is %s before the round can have opened", round, early)
 	}
 	// A fault soon after the release can keep its signers from the registry's clocks.
 	seenAt := c.firstObservations[round].seenAt
-	isDelayed := slices.ContainsFunc(c.Outages, func(outage Outage) bool {
-		return outage.End > seenAt && outage.Start < openedAt
-	})
-	if late := openedAt.Sub(seenAt); seenAt != 0 && !isDelayed && late > MaxOpenedAtDelay+c.ClockTolerance && !c.wereSignersAbsent(proof, seenAt) {
-		c.report("late_opened_at", "round %d: opened_at is %s after a client saw the release", round, late)
+	deadline := skipOutages(c.Outages, seenAt, MaxOpenedAtDelay).Add(MaxOpenedAtDelay + c.ClockTolerance)
+	if seenAt != 0 && openedAt > deadline && !c.wereSignersAbsent(proof, seenAt, deadline) {
+		c.report("late_opened_at", "round %d: opened_at is %s after a client saw the release, which is %s late", round, openedAt.Sub(seenAt), openedAt.Sub(deadline))
 	}
 }
 
 // wereSignersAbsent reports whether the late times of absent signers alone make opened_at late, which promise 6 allows.
-func (c *checker) wereSignersAbsent(proof *Proof, seenAt Instant) bool {
-	keypers, deadline := c.findAssignment(proof.Release.Round).Keypers, seenAt.Add(MaxOpenedAtDelay+c.ClockTolerance)
+func (c *checker) wereSignersAbsent(proof *Proof, seenAt, deadline Instant) bool {
+	keypers := c.findAssignment(proof.Release.Round).Keypers
 	absentCount := 0
 	for _, attestation := range proof.Attestations {
 		isLate := Instant(0).Add(time.Duration(attestation.HeldAtMillis)*time.Millisecond) > deadline

@@ -80,14 +80,18 @@ func (c *checker) checkQueries() {
 	}
 }
 
-// backlogRoundDuration is the proportion in which promise 3 lets a backlog take time: 10 s for 6,000 rounds.
-const backlogRoundDuration = 10 * time.Second / 6000
+// getBacklogRoundDuration returns the proportion in which promise 3 lets a backlog take time:
+// ReleaseDeadline for the rounds of ten minutes, and at most 1 s for 600 rounds.
+func (h *History) getBacklogRoundDuration() time.Duration {
+	return min(time.Duration(h.Genesis.PeriodMillis)*time.Millisecond/(10*time.Minute/ReleaseDeadline), time.Second/600)
+}
 
 // checkStreams checks order, completeness and the deadline (promise 3).
 //
-// From an outage's end, a round has ReleaseDeadline or backlogRoundDuration for each round up to itself, whichever is longer.
+// From an outage's end, a round has ReleaseDeadline or getBacklogRoundDuration for each round up to itself, whichever is longer.
 // That includes the rounds that become due behind the backlog, because rounds are released in order.
 func (c *checker) checkStreams() {
+	backlogRoundDuration := c.getBacklogRoundDuration()
 	for _, stream := range c.Streams {
 		expected := c.FirstRound
 		var backlogEnd Instant

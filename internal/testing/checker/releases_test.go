@@ -19,12 +19,12 @@ func TestReleaseDeadlineOfABacklog(t *testing.T) {
 	interrupted := func(resumedAt float64) func(float64) float64 {
 		return func(round float64) float64 {
 			if round <= 3000 {
-				return 600 + round/601
+				return 600 + round/2001
 			}
-			return max(round/10, resumedAt+(round-3000)/601)
+			return max(round/10, resumedAt+(round-3000)/2001)
 		}
 	}
-	twoOutages := append(outageUntil(600), Outage{Start: toInstant(605), End: toInstant(620)})
+	twoOutages := append(outageUntil(600), Outage{Start: toInstant(601.5), End: toInstant(620)})
 	for name, test := range map[string]struct {
 		outages        []Outage
 		getReleaseTime func(round float64) float64
@@ -33,13 +33,14 @@ func TestReleaseDeadlineOfABacklog(t *testing.T) {
 	}{
 		"short backlog within 3 s":        {outageUntil(180), func(round float64) float64 { return max(round/10, 182.99) }, ""},
 		"short backlog beyond 3 s":        {outageUntil(60), func(round float64) float64 { return max(round/10, 63.01) }, "round 1 "},
-		"long backlog in proportion":      {outageUntil(600), releaseAtRate(600, 601), ""},
-		"long backlog below the rate":     {outageUntil(600), releaseAtRate(600, 590), "round 1771 "},
+		"ten minutes within 3 s":          {outageUntil(600), releaseAtRate(600, 2001), ""},
+		"ten minutes beyond 3 s":          {outageUntil(600), releaseAtRate(600, 1990), "round 5971 "},
+		"twenty minutes in proportion":    {outageUntil(1200), releaseAtRate(1200, 2001), ""},
 		"long backlog that starts late":   {outageUntil(600), releaseAtRate(603, 10_000), "round 1 "},
-		"backlog without an outage":       {nil, releaseAtRate(600, 601), "round 1 "},
+		"backlog without an outage":       {nil, releaseAtRate(600, 2001), "round 1 "},
 		"interrupted backlog":             {twoOutages, interrupted(620), ""},
 		"backlog that resumes late":       {twoOutages, interrupted(623), "round 3001 "},
-		"stall after a backlog has ended": {outageUntil(600), func(round float64) float64 { return max(600+round/601, round/10+3.01*min(max(round-6499, 0), 1)) }, "round 6500 "},
+		"stall after a backlog has ended": {outageUntil(600), func(round float64) float64 { return max(600+round/2001, round/10+3.01*min(max(round-6499, 0), 1)) }, "round 6500 "},
 	} {
 		t.Run(name, func(t *testing.T) {
 			history := &History{Genesis: network.Genesis{Time: time.UnixMilli(100), PeriodMillis: 100}, Outages: test.outages, FirstRound: 1, LastRound: 7000}

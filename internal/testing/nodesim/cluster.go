@@ -73,6 +73,10 @@ func (g *group) listMembers() (members machines) {
 	return members
 }
 
+func (g *group) hasMember(member *machine) bool {
+	return slices.ContainsFunc(g.rosters, func(members machines) bool { return slices.Contains(members, member) })
+}
+
 // countTolerated returns how many voters may fail.
 func (g *group) countTolerated() int { return len(g.rosters[0].filter((*machine).isVoter)) - g.quorum }
 

@@ -70,7 +70,7 @@ func (s *simulation) areConnected(first, second *simnet.Host) bool {
 // are connected to each other and to required. The links of other machines do not matter.
 func (s *simulation) hasConnectedQuorums(required *simnet.Host, candidates machines, groups ...*group) bool {
 	candidates = candidates.filter(func(member *machine) bool {
-		return slices.Contains(groups, member.group) && s.areConnected(required, member.host)
+		return slices.ContainsFunc(groups, func(selected *group) bool { return selected.hasMember(member) }) && s.areConnected(required, member.host)
 	})
 	return hasPairwiseQuorums(candidates, groups, func(first, second *machine) bool { return s.areConnected(first.host, second.host) })
 }

@@ -44,9 +44,9 @@ type machine struct {
 	syncDelay, clockOffset time.Duration
 	// process is nil while the node is down.
 	process *process
-	// startedAt is the end of the last setup, from which a node counts its uptime. A slow disk delays that by many syncs.
+	// startTimes holds each start and the end of its setup, from which a node counts its uptime. A slow disk delays that by many syncs.
 	// A gateway has started only once its replica has caught up, because it states no lead of an earlier close.
-	startedAt time.Time
+	startTimes []checker.Instant
 
 	// isReserved is set while a step controls the process.
 	isReserved bool
@@ -123,7 +123,7 @@ func (m *machine) start() {
 	local := &http.Client{Transport: &http.Transport{DialContext: m.host.DialContext}}
 	started := &process{cancel: cancel, exited: make(chan struct{}), localClient: local}
 	config := m.config
-	m.process, m.startedAt, m.config.Bootstrap = started, time.Now(), false
+	m.process, m.startTimes, m.config.Bootstrap = started, append(m.startTimes, checker.Now()), false
 	started.Process = simruntime.StartProcess(func() {
 		err := m.runServer(ctx, config, started)
 		m.process = nil
@@ -145,7 +145,7 @@ func (m *machine) runServer(ctx context.Context, config node.Config, running *pr
 	}
 	return node.Run(ctx, m.Role, config, env, func(runtime *node.Runtime) error {
 		running.metrics, _ = runtime.Metrics.(prometheus.Gatherer)
-		defer func() { m.startedAt, running.isSetUp = time.Now(), true }()
+		defer func() { m.startTimes, running.isSetUp = append(m.startTimes, checker.Now()), true }()
 		err := cli.NodeSetups[m.Role](runtime)
 		if err == nil && m.Role == network.RoleKeyper {
 			m.wrapAnswers(runtime)

@@ -9,6 +9,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -41,7 +42,7 @@ func (s *simulation) pollNode(member *machine) {
 		polled.status = response.Msg.GetStatus()
 	}
 	if member.Role == network.RoleGateway && polled.status.GetRaftState() == "recovering" {
-		member.startedAt = time.Now()
+		member.startTimes = append(member.startTimes, checker.Now())
 	}
 	if member.Role == network.RoleGateway && member.isLeader() {
 		s.pollGeneration(ctx, member)

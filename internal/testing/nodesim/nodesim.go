@@ -115,15 +115,15 @@ func Run(options Options) (violationCount int, err error) {
 }
 
 func (s *simulation) completeHistory(history *checker.History) {
-	history.Restarts = map[network.Identity]checker.Instant{}
+	history.Restarts = map[network.Identity][]checker.Instant{}
 	for _, member := range s.cluster.machines {
-		history.Restarts[member.Identity] = checker.Instant(member.startedAt.UnixNano())
+		history.Restarts[member.Identity] = member.startTimes
 	}
 	gateways := s.cluster.findMarket(history.Market)
 	history.Outages, history.GatewayOutages, history.FullDisks = s.outages.network, s.outages.gateways[gateways.name], s.outages.fullDisks[gateways.name]
 	history.LeaderOutages, history.Bids = s.outages.leader, append(history.Bids, gateways.operatorBids...)
 	history.Recoveries, history.Gateways = gateways.listRecoveries(), nil
-	history.NonVoters = nil
+	history.NonVoters, history.ScheduleOutages, history.RegistryAbsences = nil, s.outages.schedule, s.outages.registryAbsences
 	history.RegistryLostAt, history.KeyperAbsences = s.cluster.registry.restartedWithoutDataAt, map[network.Identity][]checker.Outage{}
 	for _, member := range s.cluster.machines {
 		history.KeyperAbsences[member.Identity] = member.absences

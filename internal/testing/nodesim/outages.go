@@ -11,8 +11,8 @@ import (
 
 // outageLog records when the conditions of promises 3 and 8 did not hold. The maps are keyed by the group's name.
 type outageLog struct {
-	network, leader     []checker.Outage
-	gateways, fullDisks map[string][]checker.Outage
+	network, leader, schedule, registryAbsences []checker.Outage
+	gateways, fullDisks                         map[string][]checker.Outage
 	// lastScheduledRound is the highest that any keyper has reported.
 	lastScheduledRound network.Round
 }
@@ -27,24 +27,31 @@ func (s *simulation) updateOutages() {
 		return scenario.UpdateOutages(outages, isOutage, current)
 	}
 	clients, usable := s.cluster.clientHost, s.cluster.machines.filter((*machine).isUsable)
-	// A DKG, an extension of the schedule and an auction's lock need a leader and syncs.
-	lacksLeader := !s.hasConnectedQuorums(clients, usable.filter((*machine).hasTimelyDisk), keypers, registry) ||
-		// After the healing, a missing leader excuses nothing.
-		time.Now().Before(s.healsAt) && !slices.ContainsFunc(selectLeader(registry), func(leader *machine) bool {
-			return leader.isUsable() && s.hasConnectedQuorums(leader.host, usable, registry)
-		})
-	isOutage := !s.hasConnectedQuorums(clients, usable, keypers, registry) || (s.isScheduleExhausted() && lacksLeader)
+	// A write needs the syncs of a majority of its group, and a confirmation those of one keyper in any threshold.
+	writable := usable.filter((*machine).hasTimelyDisk)
+	witnesses := &group{rosters: keypers.rosters, quorum: keypers.countTolerated() + 1}
+	// After the healing, a missing leader excuses nothing.
+	lacksLeader := time.Now().Before(s.healsAt) && !slices.ContainsFunc(selectLeader(registry), func(leader *machine) bool {
+		return leader.isUsable() && s.hasConnectedQuorums(leader.host, usable, registry)
+	})
+	lacksSchedule := lacksLeader || !s.hasConnectedQuorums(clients, writable, witnesses, registry)
+	log.schedule = scenario.UpdateOutages(log.schedule, lacksSchedule, checker.Outage{Start: now})
+	isExhausted := s.isScheduleExhausted()
+	isOutage := !s.hasConnectedQuorums(clients, usable, keypers, registry) || (lacksSchedule && isExhausted)
 	log.network = update("outage of the releases", log.network, isOutage, checker.Outage{
 		Start: now, BelowThreshold: keypers.countQuorums((*machine).isRunning) == 0, WithoutRegistry: registry.countQuorums((*machine).isRunning) == 0,
 	})
-	log.leader = scenario.UpdateOutages(log.leader, lacksLeader, checker.Outage{Start: now})
+	log.leader = scenario.UpdateOutages(log.leader, lacksLeader || !s.hasConnectedQuorums(clients, writable, keypers, registry), checker.Outage{Start: now})
+	isRegistryIncomplete := slices.ContainsFunc(registry.listMembers(), func(member *machine) bool {
+		return !slices.Contains(writable, member) || slices.ContainsFunc(usable, func(peer *machine) bool { return !s.areConnected(member.host, peer.host) })
+	})
+	log.registryAbsences = scenario.UpdateOutages(log.registryAbsences, isRegistryIncomplete, checker.Outage{Start: now})
 	for _, keyper := range keypers.listMembers() {
 		isAbsent := !keyper.isUsable() || !s.hasConnectedQuorums(keyper.host, usable, keypers, registry)
 		keyper.absences = scenario.UpdateOutages(keyper.absences, isAbsent, checker.Outage{Start: now})
 	}
 	hasFullDisk := func(member *machine) bool { return member.hasFullDisk }
-	// A close needs the syncs of a majority of the gateways, and of one keyper in any threshold.
-	lacksWitnesses := keypers.countQuorums(func(keyper *machine) bool { return !keyper.isUsable() || !keyper.hasTimelyDisk() }) > 0
+	lacksWitnesses := !s.hasConnectedQuorums(clients, writable, witnesses)
 	for _, gateways := range s.cluster.markets {
 		candidates := usable.filter(func(member *machine) bool { return member.group != gateways || member.hasTimelyDisk() })
 		name, lacksMajority := gateways.name, lacksWitnesses || !s.hasConnectedQuorums(clients, candidates, registry, gateways)

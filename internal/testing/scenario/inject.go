@@ -84,7 +84,7 @@ func (t *timeline) restartNode(target *devnet.Node) error {
 	err := target.Start()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.outages.restarts[target.Identity] = checker.Now()
+	t.outages.restarts[target.Identity] = append(t.outages.restarts[target.Identity], checker.Now())
 	return err
 }
 

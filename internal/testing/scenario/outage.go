@@ -13,14 +13,14 @@ import (
 
 // outageLog holds a run's outages in order of time.
 type outageLog struct {
-	network []checker.Outage
+	network, schedule, registryAbsences []checker.Outage
 	// gateways and fullDisks are keyed by the market's display name.
 	gateways, fullDisks map[string][]checker.Outage
-	restarts            map[network.Identity]checker.Instant
+	restarts            map[network.Identity][]checker.Instant
 }
 
 func newOutageLog() outageLog {
-	return outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}, restarts: map[network.Identity]checker.Instant{}}
+	return outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}, restarts: map[network.Identity][]checker.Instant{}}
 }
 
 // UpdateOutages ends the last outage at current.Start unless it goes on unchanged, and appends current if it is a new one.
@@ -48,6 +48,8 @@ type outageEntry struct {
 	Market       string `toml:"market"`
 	// FullDisks marks a time of GatewaysOnly in which the gateways ran, but no majority had space for a bid.
 	FullDisks bool `toml:"full_disks"`
+	// ExtendsSchedule marks a time in which only keypers were down, and enough were left to confirm an extension of the schedule.
+	ExtendsSchedule bool `toml:"extends_schedule"`
 }
 
 // loadOutages reads the outages that were inflicted on a running network, in order of time.
@@ -64,6 +66,9 @@ func loadOutages(path string, size *Network) (outageLog, error) {
 		}
 		if entry.GatewaysOnly && entry.BelowThreshold {
 			return outageLog{}, fmt.Errorf("outage file %s: outage %d has both gateways_only and below_threshold", path, index+1)
+		}
+		if entry.GatewaysOnly && entry.ExtendsSchedule {
+			return outageLog{}, fmt.Errorf("outage file %s: outage %d has both gateways_only and extends_schedule", path, index+1)
 		}
 		if entry.Market != "" && !entry.GatewaysOnly {
 			return outageLog{}, fmt.Errorf("outage file %s: outage %d has a market, which needs gateways_only", path, index+1)
@@ -89,6 +94,9 @@ func loadOutages(path string, size *Network) (outageLog, error) {
 			outages.gateways[entry.Market] = append(outages.gateways[entry.Market], outage)
 		} else {
 			outages.network = append(outages.network, outage)
+		}
+		if !entry.GatewaysOnly && !entry.ExtendsSchedule {
+			outages.schedule = append(outages.schedule, outage)
 		}
 	}
 	return outages, nil

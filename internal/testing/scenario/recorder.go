@@ -37,6 +37,8 @@ type recorder struct {
 	originalMargin *time.Duration
 	// seenRound is the highest round whose release the SDK has returned.
 	seenRound atomic.Uint64
+	// openedRound is the highest that the SDK's stream has opened, and lastOverdueRound the highest whose release was overdue.
+	openedRound, lastOverdueRound atomic.Uint64
 
 	// mutex guards the slices of history. Its other fields are set before the run.
 	mutex   sync.Mutex
@@ -102,6 +104,7 @@ func (r *recorder) openRounds(ctx context.Context) error {
 			return fmt.Errorf("open rounds: %w", err)
 		}
 		opening.ReceivedAt = checker.Now()
+		r.openedRound.Store(uint64(opening.Release.Round))
 		hashing.Go(r.recordOpening(opening, &early.OpenedRound))
 		if opening.Release.Round >= r.history.LastRound {
 			break

@@ -229,6 +229,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	defer background.Wait()
 	defer cancel()
 	r.startSubscribers(ctx, &background)
+	background.Go(func() { r.recorders[0].recordUnservedRounds(ctx) })
 
 	group, groupContext := errgroup.WithContext(ctx)
 	streamContext, cancelStreams := context.WithDeadline(groupContext, r.options.Genesis.GetTriggerTime(history.LastRound).Add(settleTimeout))
@@ -247,6 +248,10 @@ func (r *runner) runLoad(ctx context.Context) error {
 		}
 		group.Go(func() error {
 			recorder.recordFailure(recorder.watchReleases(streamContext, func(round network.Round) {
+				if checker.Now().Sub(history.GetTriggerTime(round)) > checker.ReleaseDeadline {
+					recorder.lastOverdueRound.Store(uint64(round))
+				}
+				background.Go(func() { recorder.openHeldRound(ctx, round) })
 				if round%step == 0 {
 					background.Go(func() { recorder.submitLateBids(ctx, round) })
 					background.Go(func() { recorder.recordEarlyProof(ctx, round) })

@@ -95,7 +95,7 @@ func (r *runner) completeHistories(ctx context.Context, outages outageLog) (hist
 		history := &recorder.history
 		history.Bids = append(records[index], history.Bids...)
 		history.Outages, history.GatewayOutages = outages.network, outages.gateways[recorder.market]
-		history.Restarts = outages.restarts
+		history.Restarts, history.ScheduleOutages, history.RegistryAbsences = outages.restarts, outages.schedule, outages.registryAbsences
 		history.FullDisks = outages.fullDisks[recorder.market]
 		if simulation := r.options.Simulation; simulation != nil {
 			simulation.CompleteHistory(history)

@@ -180,11 +180,14 @@ func (t *timeline) updateOutage() {
 	}
 	roster, now := &t.cluster.Genesis.Roster, checker.Now()
 	_, runningKeypers, usableKeypers := countNodes(t.cluster.GetNodes(network.RoleKeyper))
-	_, runningRegistries, usableRegistries := countNodes(t.cluster.GetNodes(network.RoleRegistry))
+	registryCount, runningRegistries, usableRegistries := countNodes(t.cluster.GetNodes(network.RoleRegistry))
 	isOutage := usableKeypers < roster.Threshold || usableRegistries < roster.GetRegistryMajority()
 	t.outages.network = UpdateOutages(t.outages.network, isOutage, checker.Outage{
 		Start: now, BelowThreshold: runningKeypers < roster.Threshold, WithoutRegistry: runningRegistries < roster.GetRegistryMajority(),
 	})
+	lacksSchedule := usableKeypers <= len(roster.Keypers)-roster.Threshold || usableRegistries < roster.GetRegistryMajority()
+	t.outages.schedule = UpdateOutages(t.outages.schedule, lacksSchedule, checker.Outage{Start: now})
+	t.outages.registryAbsences = UpdateOutages(t.outages.registryAbsences, usableRegistries < registryCount, checker.Outage{Start: now})
 	for _, market := range roster.ListMarkets() {
 		name := market.GetDisplayName()
 		gateways := t.cluster.GetGateways(market.Name)
