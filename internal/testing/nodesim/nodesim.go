@@ -101,7 +101,7 @@ func Run(options Options) (violationCount int, err error) {
 		s.violations = append(s.violations, report.Violations...)
 		s.printSummary(report.Histories)
 		s.printUnhealthyNodes()
-		if err := json.NewEncoder(s.trace).Encode(report.Histories); err != nil {
+		if err := json.NewEncoder(io.MultiWriter(s.trace, prefixWriter{s.Log, "histories"})).Encode(report.Histories); err != nil {
 			return 0, err
 		}
 		if s.checkProgress(); s.plan.failover != nil {
