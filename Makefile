@@ -203,8 +203,8 @@ test-next-go:
 	GOTOOLCHAIN=go1.27.3 go build ./...
 	GOTOOLCHAIN=go1.27.3 go test ./internal/crypto/pairing/... ./bid
 
-# Upgrades running networks of formats 4 and 5, runs their clients against this one, and upgrades
-# stopped networks of formats 1 to 3, also with damaged data. Needs the git history.
+# Upgrades running networks of format 5, runs their clients against this one, and upgrades
+# stopped networks of formats 1 to 4, also with damaged data. Needs the git history.
 FIRST := $(TOOLS)/version-a70d850
 SECOND := $(TOOLS)/version-c75aba3
 THIRD := $(TOOLS)/version-a8101f2

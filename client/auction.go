@@ -135,7 +135,7 @@ func (c *Client) fetchAuction(ctx context.Context, plan callPlan, request *tuval
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil, fmt.Errorf("%w: market %q has none with the name %.80q", ErrUnknownAuction, c.GetChain().GetMarketName(), request.GetName())
 	} else if err != nil {
-		return nil, fmt.Errorf("get auction %.80q: %w", request.GetName(), explainMissingProcedure(err))
+		return nil, fmt.Errorf("get auction %.80q: %w", request.GetName(), err)
 	}
 	return found, nil
 }
@@ -200,7 +200,7 @@ func (c *Client) HasUndecidedAuctions(ctx context.Context) (bool, error) {
 		return err == nil && response.Msg.GetUndecided(), err
 	})
 	if err != nil {
-		return false, fmt.Errorf("list auctions: %w", explainMissingProcedure(err))
+		return false, fmt.Errorf("list auctions: %w", err)
 	}
 	return isUndecided, nil
 }
@@ -225,7 +225,7 @@ func (c *Client) fetchAuctionPage(ctx context.Context, request *tuvalov1.ListAuc
 		return page, markInvalid(reader.Err)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("list auctions: %w", explainMissingProcedure(err))
+		return nil, fmt.Errorf("list auctions: %w", err)
 	}
 	return page, nil
 }

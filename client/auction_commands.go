@@ -149,7 +149,7 @@ func (e *Exchange) fetchAuctionKey(ctx context.Context) (network.G1, error) {
 		return publicKey, markInvalid(reader.Err)
 	})
 	if err != nil {
-		return publicKey, fmt.Errorf("get the long-term key for auctions: %w", explainMissingProcedure(err))
+		return publicKey, fmt.Errorf("get the long-term key for auctions: %w", err)
 	}
 	return publicKey, nil
 }

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -212,29 +211,6 @@ func TestLookupAboutTheRoundsIsNoAnswerAboutAnAuction(t *testing.T) {
 	lookup, err := tender.LookupBid(t.Context(), m.trader, bid.NewID())
 	require.NoError(t, err)
 	require.EqualValues(t, 7, lookup.ClosedRound)
-}
-
-func TestErrorNamesAnUpgradeIfTheGatewaysLackTheProcedure(t *testing.T) {
-	m := startMockNetwork(t, nil, 0)
-	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
-		http.NotFound(writer, request) // This is the answer of wire level 4.
-		return true
-	}))
-	for name, call := range map[string]func(context.Context) error{
-		"GetAuction":      func(ctx context.Context) error { _, err := m.client.GetAuction(ctx, "bridge"); return err },
-		"ListAuctions":    func(ctx context.Context) error { _, err := m.client.ListAuctions(ctx, false); return err },
-		"PrepareAuctions": m.exchange.PrepareAuctions,
-		"ListConsumers":   func(ctx context.Context) error { _, err := m.exchange.ListConsumers(ctx); return err },
-	} {
-		var err error
-		// The call repeats until its timeout, which on a slow machine can precede the first answer.
-		for timeout := 50 * time.Millisecond; !strings.Contains(fmt.Sprint(err), "404") && timeout < time.Minute; timeout *= 2 {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			err = call(ctx)
-			cancel()
-		}
-		require.ErrorContains(t, err, "may need an upgrade", name)
-	}
 }
 
 func TestHaltOutlastsTheLock(t *testing.T) {

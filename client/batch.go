@@ -222,7 +222,6 @@ type batchSender struct {
 	maxBytes atomic.Int64
 	// overloadedAt is when a gateway last shed a bid.
 	overloadedAt atomic.Pointer[time.Time]
-	orderWarning sync.Once
 }
 
 // sendBids gives each of items, which belong to b, its outcome.
@@ -415,7 +414,7 @@ func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, reques
 		return nil, markInvalid(fmt.Errorf("%d verdicts for %d bids", len(verdicts), len(request.Bids)))
 	}
 	if len(request.Positions) > 0 && !response.Msg.GetIsOrdered() {
-		s.warnOfIgnoredPositions()
+		return nil, markInvalid(errors.New("the gateway has ignored the order of the bids; upgrade every gateway of the market"))
 	}
 	s.latency.addSample(gateway, time.Since(start))
 	if slices.ContainsFunc(verdicts, isShed) {

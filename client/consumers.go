@@ -141,5 +141,5 @@ func callConsumers[Request, Response any, Message interface {
 		}
 		return Message(response.Msg).GetList(), nil
 	})
-	return list, explainMissingProcedure(err)
+	return list, err
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,7 +16,6 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -125,7 +123,7 @@ func (c *Client) fetchBidPage(ctx context.Context, trader ed25519.PrivateKey, st
 		if err != nil && isOverdue && options.PageTimeout <= 0 && !errors.Is(ctx.Err(), context.Canceled) {
 			warnings.Do(func() {
 				cmp.Or(c.options.Logger, slog.Default()).Warn("still waiting for the list of bids",
-					"round", start.round, "gateway", gateway.member.Name, "error", explainMissingProcedure(err))
+					"round", start.round, "gateway", gateway.member.Name, "error", err)
 			})
 		}
 		return page, err
@@ -134,7 +132,7 @@ func (c *Client) fetchBidPage(ctx context.Context, trader ed25519.PrivateKey, st
 		err = c.addUnlistedAuctions(ctx, start.round, &page)
 	}
 	if err != nil {
-		return bidPage{}, fmt.Errorf("list the bids from round %d: %w", start.round, explainMissingProcedure(err))
+		return bidPage{}, fmt.Errorf("list the bids from round %d: %w", start.round, err)
 	}
 	return page, nil
 }
@@ -148,14 +146,6 @@ func (c *Client) addUnlistedAuctions(ctx context.Context, firstRound network.Rou
 				page.gaps = append(page.gaps, &ListGapError{round, round, ErrAuctionNotListed, listed.Number})
 			}
 		}
-	}
-	return err
-}
-
-// explainMissingProcedure adds a possible cause to err, because a gateway of wire level 4 answers an unknown procedure as a proxy would.
-func explainMissingProcedure(err error) error {
-	if failure, isUnmarked := errors.AsType[*proxyerror.Error](err); isUnmarked && failure.Status == http.StatusNotFound {
-		return fmt.Errorf("the gateways may need an upgrade for this call: %w", err)
 	}
 	return err
 }

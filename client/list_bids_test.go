@@ -39,7 +39,7 @@ func TestFollowerWarnsWhileNoGatewayReturnsItsPage(t *testing.T) {
 	for _, err := range follower.ListBids(ctx, m.trader, client.ListOptions{FirstRound: 1, Follow: true}) {
 		require.ErrorIs(t, err, context.Canceled)
 	}
-	require.Contains(t, loggedError, "the gateways may need an upgrade")
+	require.Contains(t, loggedError, "probably from a proxy")
 }
 
 func TestListReportsTheAuctionsThatAGatewayOmits(t *testing.T) {

@@ -270,7 +270,7 @@ func (n *mockNode) SubmitBids(ctx context.Context, request *connect.Request[tuva
 	n.network.mutex.Lock()
 	n.network.requests = append(n.network.requests, request.Msg.GetBids())
 	n.network.mutex.Unlock()
-	answer := &tuvalov1.SubmitBidsResponse{}
+	answer := &tuvalov1.SubmitBidsResponse{IsOrdered: true}
 	for _, data := range request.Msg.GetBids() {
 		sealed, err := bid.Parse(data)
 		if err != nil {

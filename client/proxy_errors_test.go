@@ -82,7 +82,7 @@ func TestErrorsOfAllProxiesEndNoCall(t *testing.T) {
 	}
 }
 
-// The proxy's page has all the signs of an error of wire level 4.
+// The proxy's page has all the signs of a node's error except the mark.
 func TestProxyWithCORSEndsNoCallToNodesThatMarkTheirResponses(t *testing.T) {
 	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
 	pinned := check(client.New(m.Genesis, client.Options{ReleaseURL: m.Genesis.Roster.Keypers[0].URL}))

@@ -1,12 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"container/list"
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 
@@ -197,11 +195,4 @@ func encodePositions(items []*submission) []*tuvalov1.BidPosition {
 
 func isPredecessorMissing(verdict *tuvalov1.Verdict) bool {
 	return verdict.GetRefusal().GetReason() == tuvalov1.RefusalReason_REFUSAL_REASON_PREDECESSOR_MISSING
-}
-
-func (s *batchSender) warnOfIgnoredPositions() {
-	s.orderWarning.Do(func() {
-		cmp.Or(s.client.options.Logger, slog.Default()).Warn("the market does not keep a session's bids in order until " +
-			"all of its gateways are upgraded; to order two bids, wait for the first receipt")
-	})
 }

@@ -125,7 +125,7 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if err != nil || t.isPinned {
 		return response, err
 	}
-	return proxyerror.FilterResponse(request, response, transport.RoundTrip)
+	return proxyerror.FilterResponse(response)
 }
 
 // discardUncheckedConnections closes the idle connections if they use HTTP/1.1, which has no ping that would find dead ones.

@@ -67,7 +67,7 @@ func TestSearchGetsCopiesFromRegistryNodesThatCannotDialTheGateway(t *testing.T)
 	n.StartNodes()
 	// This signer answers as if it had been wiped.
 	registries[2].Server.Runtime.Mesh.HandleCall(transport.KindFetchCountersignatures, func(context.Context, network.Identity, []byte) ([]byte, error) {
-		return proto.Marshal(&peerpb.Countersignatures{FirstKnownRound: 1 << 40})
+		return proto.Marshal(&peerpb.Countersignatures{})
 	})
 	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
 	scheduledRound := requireValue(n.client.GetLatestRelease(n.ctx))(t).Round
@@ -90,7 +90,7 @@ func TestFailedSearchIsRepeated(t *testing.T) {
 		holder.Server.Runtime.Mesh.Handle(transport.KindCountersignatureCopy, func(network.Identity, []byte) {})
 	}
 	signer.Server.Runtime.Mesh.HandleCall(transport.KindFetchCountersignatures, func(_ context.Context, _ network.Identity, payload []byte) ([]byte, error) {
-		request, response := &peerpb.CountersignatureRequest{}, &peerpb.Countersignatures{FirstKnownRound: 1 << 40}
+		request, response := &peerpb.CountersignatureRequest{}, &peerpb.Countersignatures{}
 		if err := proto.Unmarshal(payload, request); err != nil {
 			return nil, err
 		}
@@ -98,7 +98,7 @@ func TestFailedSearchIsRepeated(t *testing.T) {
 		defer mutex.Unlock()
 		for _, round := range request.GetRounds() {
 			if encoded := received[network.Round(round)][signer.Identity]; encoded != nil && isRequested[round] {
-				response.Countersignatures = append(response.Countersignatures, encoded)
+				response.Copies = append(response.Copies, append(signer.Identity[:], encoded...))
 			}
 			isRequested[round] = true
 		}

@@ -34,7 +34,6 @@ func (g *gateway) connectPeerLookups() {
 			}
 			return peers
 		},
-		GetWireLevel: mesh.GetWireLevel,
 		Call: func(ctx context.Context, peer network.Identity, request []byte) ([]byte, error) {
 			return mesh.Call(ctx, peer, transport.KindFindBids, request)
 		},

@@ -23,18 +23,15 @@ func TestRemovedGatewayCannotSupersedeAWorkingGroup(t *testing.T) {
 	successor.Start()
 	n.replaceGateway(removed, successor)
 	n.waitForStatus(successor, "a complete history", (*tuvalov1.NodeStatus).GetHistoryComplete)
-	for kind, role := range map[transport.Kind]network.Role{
-		transport.KindGenerationClaim: network.RoleRegistry, transport.KindGatewayRecordCopy: network.RoleKeyper,
-	} {
-		isRefused := func(record *peerpb.GenerationRecord) bool {
-			ctx, cancel := context.WithTimeout(n.ctx, 5*time.Second)
-			defer cancel()
-			_, err := transport.NewCall[peerpb.GenerationResponse](removed.Server.Runtime.Mesh, kind, record)(ctx, n.GetNodes(role)[0].Identity)
-			return err != nil && strings.Contains(err.Error(), "is removed")
-		}
-		// A claim of nothing changes nothing.
-		wait.Until(t, wait.NewCheck("the refusal", func() bool { return isRefused(&peerpb.GenerationRecord{}) }))
-		require.True(t, isRefused(&peerpb.GenerationRecord{Number: 1, GroupId: 1}), kind)
+	isRefused := func(record *peerpb.GenerationRecord) bool {
+		ctx, cancel := context.WithTimeout(n.ctx, 5*time.Second)
+		defer cancel()
+		claim := transport.NewCall[peerpb.GenerationResponse](removed.Server.Runtime.Mesh, transport.KindGenerationClaim, record)
+		_, err := claim(ctx, n.GetNodes(network.RoleRegistry)[0].Identity)
+		return err != nil && strings.Contains(err.Error(), "is removed")
 	}
+	// A claim of nothing changes nothing.
+	wait.Until(t, wait.NewCheck("the refusal", func() bool { return isRefused(&peerpb.GenerationRecord{}) }))
+	require.True(t, isRefused(&peerpb.GenerationRecord{Number: 1, GroupId: 1}))
 	requireValue(n.exchange.OpenRound(n.ctx, n.storeBid(nil).Round))(t)
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,16 +102,10 @@ func (c *Client) isResponsive(keyper network.Identity) bool {
 	return c.isConnected(keyper) && !hasTimedOut
 }
 
-// AreUpgraded reports whether a threshold of the serving committee is connected, and each connected keyper has registers.
-func (c *Client) AreUpgraded() bool {
+// IsThresholdConnected reports whether a threshold of the serving committee is connected.
+func (c *Client) IsThresholdConnected() bool {
 	committee, err := c.GetServingCommittee()
-	if err != nil {
-		return false
-	}
-	connected := listKeypers(committee, c.isConnected)
-	return len(connected) >= committee.Threshold && !slices.ContainsFunc(connected, func(keyper network.Identity) bool {
-		return !transport.KindRegister.IsKnownAt(c.mesh.GetWireLevel(keyper))
-	})
+	return err == nil && len(listKeypers(committee, c.isConnected)) >= committee.Threshold
 }
 
 // CheckMinimum returns ErrNoQuorum if a write is bound to fail. It performs no I/O.
@@ -188,7 +181,7 @@ func (c *Client) confirmHolders(ctx context.Context, committee *network.Roster, 
 			return ctx.Err() // The caller's deadline says nothing about a keyper.
 		}
 		c.recordResult(result.Peer, result.Err)
-		if result.Err != nil && !errors.Is(result.Err, transport.ErrUnsupportedKind) {
+		if result.Err != nil {
 			cause = result.Err
 		} else if holderCount++; holderCount == committee.Threshold {
 			break

@@ -17,7 +17,6 @@
 //   - Writes go to the serving committee. Reads also go to its predecessors until it has copied their entries,
 //     and no keyper votes for their retirement before it has (refill.go).
 //
-// A keyper of wire level 4 has no registers. While it is connected it counts as a holder and as an empty answer, which
-// makes it one of the faulty keypers. So the rule takes effect as the keypers are upgraded, without a switch that a restore could undo.
-// A keyper below wire level 6 refuses a relayed entry, and counts as its holder in the same way (relay.go).
+// A keyper below wire level 6 refuses a relayed entry. While it is connected it counts as its holder, which makes it one of the
+// faulty keypers (relay.go). So the rule takes effect as the keypers are upgraded, without a switch that a restore could undo.
 package quorum

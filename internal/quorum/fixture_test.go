@@ -40,9 +40,9 @@ type testKeyper struct {
 type testNetwork struct {
 	t       *testing.T
 	keypers []*testKeyper
-	// handlers has no entry for a keyper that is down, and nil for one of wire level 4.
+	// handlers has no entry for a keyper that is down.
 	handlers, members sync.Map
-	// wireLevels has the level of each keyper with registers that is below transport.WireLevel.
+	// wireLevels has the level of each keyper that is below transport.WireLevel.
 	wireLevels sync.Map
 
 	mutex sync.Mutex
@@ -188,10 +188,8 @@ type testMesh struct {
 }
 
 func (m testMesh) GetWireLevel(peer network.Identity) int {
-	if serve, found := m.network.handlers.Load(peer); !found {
+	if _, found := m.network.handlers.Load(peer); !found {
 		return 0
-	} else if serve.(handler) == nil {
-		return 4
 	} else if level, isOlder := m.network.wireLevels.Load(peer); isOlder {
 		return level.(int)
 	}
@@ -202,8 +200,6 @@ func (m testMesh) Call(ctx context.Context, peer network.Identity, _ transport.K
 	serve, found := m.network.handlers.Load(peer)
 	if !found {
 		return nil, transport.ErrNotConnected
-	} else if serve.(handler) == nil {
-		return nil, transport.ErrUnsupportedKind
 	}
 	// As on the real mesh, a caller does not wait for a handler that is in an fsync when ctx ends.
 	var response []byte

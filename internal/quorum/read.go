@@ -73,8 +73,6 @@ func (c *Client) collectAnswers(ctx context.Context, committee, serving *network
 	for result := range transport.CallAll(ctx, keypers, c.newCall(request)) {
 		err := result.Err
 		switch {
-		case errors.Is(err, transport.ErrUnsupportedKind):
-			err = nil
 		case err != nil:
 		case committee != serving && result.Value.GetCommitteeVersion() <= committee.Version:
 			// It could still confirm the write of a member that has missed the takeover too.

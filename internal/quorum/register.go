@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -41,8 +40,6 @@ type Config[T proto.Message] struct {
 	Check func(T) error
 	// GetFence returns the numbers by which a value supersedes another writer's. It may be nil.
 	GetFence func(T) []uint64
-	// CallOlderKeyper replaces a write to a keyper without registers. It may be nil.
-	CallOlderKeyper func(ctx context.Context, keyper network.Identity, value T) error
 	// NeedsThreshold makes a write fail without a threshold of holders, also while the minimum is lifted.
 	NeedsThreshold bool
 	// Dependencies are other registers of Group. Each holder of a write also has what this process has confirmed in them before.
@@ -229,9 +226,7 @@ func (r *Register[T]) sendWrite(ctx context.Context, committee *network.Roster, 
 	received := make(chan *peerpb.QuorumResponse, len(committee.Keypers))
 	err := confirm(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
 		answer, err := send(ctx, keyper)
-		if errors.Is(err, transport.ErrUnsupportedKind) && r.config.CallOlderKeyper != nil {
-			return r.config.CallOlderKeyper(ctx, keyper, r.Get())
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		r.recordFetchToken(keyper, answer.GetFetchToken())

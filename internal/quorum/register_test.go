@@ -166,19 +166,6 @@ func TestPredecessorIsReadUntilItsSuccessorHoldsEveryEntry(t *testing.T) {
 	})
 }
 
-func TestKeypersWithoutRegistersCountOnlyWhileTheyAreConnected(t *testing.T) {
-	runNetwork(t, 4, 3, func(n *testNetwork) {
-		writer := n.newMember()
-		require.True(n.t, writer.client.AreUpgraded())
-		n.setHandler(n.keypers[1:], nil)
-		require.False(n.t, writer.client.AreUpgraded())
-		n.writeBits(writer, 1, Synced)
-		n.requireBits(1)
-		n.disconnectKeypers(n.keypers[1:])
-		require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), nil, SyncedWithRelease), ErrNoQuorum)
-	})
-}
-
 func TestWriterLearnsThatAFetchMayHaveMissedItsValue(t *testing.T) {
 	runNetwork(t, 4, 3, func(n *testNetwork) {
 		writer := n.newMember()

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -57,9 +56,6 @@ func newStore(client *Client, opened *storage, log *slog.Logger) *Store {
 
 // GetAttachment is a roundlog.AttachmentSource, with which the fsync of a release covers the registers too.
 func (s *Store) GetAttachment() (data []byte, markSynced func()) { return s.storage.getAttachment() }
-
-// ChargeCall counts a write of caller, and returns the time that it should leave before its next one.
-func (s *Store) ChargeCall(caller network.Identity) time.Duration { return s.budget.ChargeCall(caller) }
 
 // ListValues returns the encoded values that this keyper holds for a register.
 func (s *Store) ListValues(group Group, name string) (values [][]byte) {
@@ -114,7 +110,7 @@ func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload 
 		durability = Synced
 	}
 	if e := request.GetEntry(); e != nil {
-		response.SpacingMicroseconds = uint64(max(s.ChargeCall(caller), s.storage.getMinSpacing()).Microseconds())
+		response.SpacingMicroseconds = uint64(max(s.budget.ChargeCall(caller), s.storage.getMinSpacing()).Microseconds())
 		if changeNumber = s.storage.writeEntry(e); changeNumber == 0 {
 			response.IsFull, query = true, &peerpb.QuorumQuery{Group: e.GetGroup(), Name: e.GetName(), KnownVersions: listVersions(e)}
 		}

@@ -66,7 +66,7 @@ func (q anchorQueries) serveFetch(ctx context.Context, from network.Identity, pa
 	if err != nil {
 		return nil, err
 	}
-	response, inquiry := &peerpb.Countersignatures{FirstKnownRound: uint64(roundset.MaxRound)}, &peerpb.InquiryRequest{MarketId: marketID[:]}
+	response, inquiry := &peerpb.Countersignatures{}, &peerpb.InquiryRequest{MarketId: marketID[:]}
 	var unsignedSets []network.Round
 	for index, entry := range entries {
 		key := network.Round(request.GetRounds()[index])

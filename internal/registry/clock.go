@@ -110,8 +110,7 @@ func (c *clock) answerProbe(from network.Identity, payload []byte) {
 		return
 	}
 	answer, ok := trigger.Answer{Probe: probe, AssignmentCount: trigger.UnknownAssignmentCount}, false
-	// A peer of wire level 4 would wait forever for that many assignments.
-	if c.follower.IsAuthoritative() || registrysync.IsOutdatedPeer(c.runtime.Mesh, from) {
+	if c.follower.IsAuthoritative() {
 		answer.AssignmentCount = max(c.getAssignmentCount(), c.follower.GetEntryCount())
 	}
 	c.useTicker(func(chain *network.Chain, now trigger.Reading) {

@@ -3,7 +3,6 @@ package registry
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -155,8 +154,7 @@ func (c *confirmer) copyToRegistry(ctx context.Context, sendCopy registrysync.Co
 		if result.Err == nil && !result.Value.GetIsMinimumLifted() && (keyperErr != nil || !result.Value.GetIsCurrent()) {
 			result.Err = cmp.Or(keyperErr, registrysync.ErrNotCurrent)
 		}
-		// A node of wire level 4 serves what it holds anyway, and must not stop an upgrade.
-		if result.Err != nil && !errors.Is(result.Err, transport.ErrUnsupportedKind) {
+		if result.Err != nil {
 			cause = result.Err
 			continue
 		}

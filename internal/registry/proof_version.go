@@ -3,7 +3,6 @@ package registry
 import (
 	"fmt"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -18,13 +17,6 @@ func (s *server) checkProofVersion(current, next *network.Roster) error {
 	}
 	if format := s.group.GetActiveFormat(); format < proofVersionFormat {
 		return fmt.Errorf("proof version %d needs every registry node upgraded: the format is %d, expected %d", next.ProofVersion, format, proofVersionFormat)
-	}
-	for _, role := range network.Roles {
-		for _, member := range current.ListAllMembers(role) {
-			if registrysync.IsOutdatedPeer(s.runtime.Mesh, member.Identity) {
-				return fmt.Errorf("proof version %d needs every node upgraded, but %s runs an older version", next.ProofVersion, member.Name)
-			}
-		}
 	}
 	// The ID of the default market is that of the network.
 	if format := s.getMarketFormat(s.runtime.Chain.ID); format < proofVersionFormat {

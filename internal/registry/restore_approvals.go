@@ -134,7 +134,7 @@ func (s *server) runProposalHandover(ctx context.Context) error {
 		}
 		committee := s.follower.GetNewestCommittee()
 		isDue := copiedTo == nil || copiedTo.Version != committee.Version || time.Since(copiedAt) > proposalRefillInterval
-		if !isDue || !s.group.IsLeader() || !s.keypers.AreUpgraded() {
+		if !isDue || !s.group.IsLeader() || !s.keypers.IsThresholdConnected() {
 			continue
 		}
 		copiedTo, copiedAt = committee, time.Now()

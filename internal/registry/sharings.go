@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
@@ -26,19 +25,10 @@ func (s *server) listSharings() []network.EndorsedEpoch {
 	return readState(s.machine, (*schedule.State).ListSharings)
 }
 
-// requestLongTermKey has the keypers make the first long-term key, unless a node is known to be too old for auctions.
+// requestLongTermKey has the keypers make the first long-term key, once the registry's format allows auctions.
 func (s *server) requestLongTermKey(ctx context.Context) error {
 	if format := s.group.GetActiveFormat(); format < auctionsFormat {
 		return fmt.Errorf("auctions need every registry node upgraded: the format is %d, expected %d", format, auctionsFormat)
-	}
-	latest := s.follower.GetChain().GetLatestRoster()
-	for _, role := range network.Roles {
-		for _, member := range latest.ListAllMembers(role) {
-			if registrysync.IsOutdatedPeer(s.runtime.Mesh, member.Identity) {
-				return fmt.Errorf("auctions need every node upgraded: %s has wire level %d, expected at least %d",
-					member.Name, s.runtime.Mesh.GetWireLevel(member.Identity), registrysync.ConfirmingWireLevel)
-			}
-		}
 	}
 	return s.submit(ctx, &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_RequestSharing{RequestSharing: true}}, nil)
 }

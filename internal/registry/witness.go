@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -91,11 +92,8 @@ func (w *groupWitness) run(ctx context.Context) error {
 // recordLeadership writes only after a change, because each write costs every keyper an fsync.
 func (w *groupWitness) recordLeadership(ctx context.Context, term uint64) error {
 	record := mergeRecords(w.register.Get(), &peerpb.RegistryRecord{Term: min(term, maxRecordedTerm)})
-	switch areAllUpgraded, isAnyOutdated := w.checkVersions(); {
-	case areAllUpgraded && !isUpgraded(record):
+	if !isUpgraded(record) && w.areNodesConnected() {
 		record.UpgradedRevision = getRevision(record) + 1
-	case isAnyOutdated && isUpgraded(record):
-		record.OutdatedRevision = getRevision(record) + 1
 	}
 	if record.GetTerm() <= w.confirmedTerm && getRevision(record) <= w.confirmedRevision {
 		return nil
@@ -107,13 +105,9 @@ func (w *groupWitness) recordLeadership(ctx context.Context, term uint64) error 
 	return err
 }
 
-// checkVersions returns false twice while a registry node is down, whose version is therefore unknown.
-func (w *groupWitness) checkVersions() (areAllUpgraded, isAnyOutdated bool) {
-	areAllUpgraded = w.keypers.AreUpgraded()
-	for _, member := range w.follower.GetChain().GetLatestRoster().Registries {
-		if level := w.mesh.GetWireLevel(member.Identity); member.Identity != w.self && level < registrysync.ConfirmingWireLevel {
-			areAllUpgraded, isAnyOutdated = false, isAnyOutdated || level > 0
-		}
-	}
-	return areAllUpgraded, isAnyOutdated
+// areNodesConnected reports whether every registry node and a threshold of the keypers are connected, and so await confirmations.
+func (w *groupWitness) areNodesConnected() bool {
+	return w.keypers.IsThresholdConnected() && !slices.ContainsFunc(w.follower.GetChain().GetLatestRoster().Registries, func(member network.Member) bool {
+		return member.Identity != w.self && !w.mesh.IsConnected(member.Identity)
+	})
 }

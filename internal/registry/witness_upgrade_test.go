@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -18,9 +17,10 @@ func TestWipedRegistryRelearnsTheUnsignedCopiesOfWireLevel4(t *testing.T) {
 	t.Parallel()
 	record := &peerpb.GenerationRecord{Number: witnessedNumber, GroupId: 1}
 	for name, leaveCopy := range map[string]func(t *testing.T, gateway, keyper *testNode) error{
-		"call": func(t *testing.T, gateway, keyper *testNode) error {
-			_, err := transport.NewCall[durationpb.Duration](gateway.runtime.Mesh, transport.KindGatewayRecordCopy, record)(t.Context(), keyper.Identity)
-			return err
+		"local value": func(t *testing.T, gateway, keyper *testNode) error {
+			table, err := proto.Marshal(&peerpb.GenerationTable{Records: map[string]*peerpb.GenerationRecord{gateway.runtime.MarketID.String(): record}})
+			require.NoError(t, err)
+			return keyper.registers.SetLocalValue(gateway.Identity, "unsigned-copy", table)
 		},
 		"file": func(t *testing.T, gateway, keyper *testNode) error {
 			table, err := proto.Marshal(&peerpb.GenerationTable{Records: map[string]*peerpb.GenerationRecord{gateway.runtime.MarketID.String(): record}})
@@ -44,28 +44,12 @@ func TestWipedRegistryRelearnsTheUnsignedCopiesOfWireLevel4(t *testing.T) {
 	}
 }
 
-func TestRegistryOfWireLevel4LearnsASignedRecord(t *testing.T) {
-	t.Parallel()
-	c := startWitnesses(t)
-	c.confirmGeneration(c.keypers...)
-	fetch := transport.NewCall[peerpb.GenerationTable](c.registries[0].runtime.Mesh, transport.KindFetchGenerationCopy, &peerpb.GenerationTable{})
-	var highestNumber uint64
-	wait.Until(t, func() error {
-		answer, err := fetch(t.Context(), c.keypers[0].Identity)
-		for _, table := range answer.GetGatewayCopies() {
-			highestNumber = max(highestNumber, table.GetRecords()[c.gateways[0].runtime.MarketID.String()].GetNumber())
-		}
-		return err
-	})
-	require.EqualValues(t, witnessedNumber, highestNumber)
-}
-
 func TestClaimOfAGatewayThatCannotReadTheMarketsFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startWitnesses(t)
 	registry := c.registries[0]
 	c.callWitness(t.Context(), registry, transport.KindGeneration, &peerpb.GenerationRequest{Record: &peerpb.GenerationRecord{Format: 5}})
-	claim := &peerpb.GenerationRecord{Number: witnessedNumber + 1, GroupId: 2}
+	claim := &peerpb.GenerationRecord{Number: witnessedNumber + 1, GroupId: 2, MaxFormat: 4}
 	_, err := transport.NewCall[peerpb.GenerationResponse](c.gateways[0].runtime.Mesh, transport.KindGenerationClaim, claim)(t.Context(), registry.Identity)
 	require.ErrorContains(t, err, "the market has data format 5, but this gateway reads at most format 4")
 	response := c.callWitness(t.Context(), registry, transport.KindGenerationClaim, &peerpb.GenerationRecord{MaxFormat: 5})

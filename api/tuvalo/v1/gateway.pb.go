@@ -358,7 +358,7 @@ type SubmitBidsResponse struct {
 	Verdicts []*Verdict `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The rounds of these receipts that a recovery has marked as incomplete. The bids are stored, but the exchange may void the round.
 	IncompleteRounds []uint64 `protobuf:"varint,40,rep,packed,name=incomplete_rounds,json=incompleteRounds,proto3" json:"incomplete_rounds,omitempty"`
-	// The request's positions were enforced. They are ignored until all gateways of the market support them.
+	// The request's positions were enforced.
 	IsOrdered bool `protobuf:"varint,100,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
 	// As `incomplete_rounds`, for the receipts of auctions: their indexes in `verdicts`.
 	IncompleteAuctionVerdicts []uint32 `protobuf:"varint,200,rep,packed,name=incomplete_auction_verdicts,json=incompleteAuctionVerdicts,proto3" json:"incomplete_auction_verdicts,omitempty"`

@@ -24,7 +24,7 @@ const fetchTimeout = time.Second
 func (r replica) fetchRecords(ctx context.Context, rounds []network.Round, observed roundset.Set) map[network.Round]*roundCollector {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	collectors, request := map[network.Round]*roundCollector{}, &peerpb.CountersignatureRequest{IncludeCopies: true, CloseLeadsMs: map[uint64]uint32{}}
+	collectors, request := map[network.Round]*roundCollector{}, &peerpb.CountersignatureRequest{CloseLeadsMs: map[uint64]uint32{}}
 	for _, key := range rounds {
 		round := setkey.GetRound(key)
 		signingID, signingErr := r.auctions.FindSigningID(key)
@@ -68,11 +68,6 @@ func (r replica) findCloseLead(round network.Round) (_ time.Duration, found bool
 
 // addResponse ignores whatever is invalid in response, or about a round without a collector.
 func addResponse(collectors map[network.Round]*roundCollector, from network.Identity, response *peerpb.Countersignatures) {
-	for _, encoded := range response.GetCountersignatures() {
-		if signed, err := anchor.ParseMessage[anchor.Countersignature](encoded); err == nil && collectors[signed.Offer.Round] != nil {
-			_ = collectors[signed.Offer.Round].AddCountersignature(from, signed)
-		}
-	}
 	copyCounts := map[proof.BidSet]int{}
 	for _, encoded := range response.GetCopies() {
 		if copied, err := anchor.ParseMessage[anchor.Copy](encoded); err == nil && collectors[copied.Offer.Round] != nil {

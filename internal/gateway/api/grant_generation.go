@@ -19,7 +19,7 @@ func (a *authorizer) checkNoLaterRecovery(grant credential.Grant) error {
 		if *grant.Generation < current {
 			return fmt.Errorf("credential %q is of generation %d, and %s %d", grant.Name, *grant.Generation, advice, current)
 		}
-	// A recovery by wire level 4 has recorded only its time.
+	// A recovery in data format 4 has recorded only its time.
 	case a.log.IsCredentialRevoked(bidlog.UnboundGrantsID) || !grant.IssuedAt.After(a.log.GetRecoveryTime(grant.Issuer)):
 		return fmt.Errorf("credential %q names no generation, and %s %d", grant.Name, advice, current)
 	}

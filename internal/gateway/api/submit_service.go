@@ -126,22 +126,22 @@ func readPositions(request *tuvalov1.SubmitBidsRequest) (positions []bidlog.Posi
 	return positions, nil
 }
 
-// dropUnsupportedPositions returns no positions if the group has not activated their format.
+// checkPositionFormat fails if the group has not activated the format of positions, as after a stopped upgrade that has missed a gateway.
 // A replica that starts, lags or is being rebuilt reports an earlier format, so only a current one may conclude that.
-func dropUnsupportedPositions(ctx context.Context, replica replicaReader, positions []bidlog.Position) ([]bidlog.Position, error) {
+func checkPositionFormat(ctx context.Context, replica replicaReader, positions []bidlog.Position) error {
 	if len(positions) == 0 || replica.GetStatus().ActiveFormat >= bidlog.SessionOrderFormat {
-		return positions, nil
+		return nil
 	}
 	if err := replica.WaitReadIndex(ctx); err != nil {
-		return nil, fmt.Errorf("catch up with the bid log's leader: %w", err)
+		return fmt.Errorf("catch up with the bid log's leader: %w", err)
 	}
 	switch status := replica.GetStatus(); {
 	case status.ActiveFormat >= bidlog.SessionOrderFormat:
-		return positions, nil
+		return nil
 	case !status.CaughtUp:
-		return nil, fmt.Errorf("this gateway has not caught up: %s", status.Waiting)
+		return fmt.Errorf("this gateway has not caught up: %s", status.Waiting)
 	}
-	return nil, nil
+	return fmt.Errorf("a session's order needs data format %d, which starts once every gateway of the market is upgraded", bidlog.SessionOrderFormat)
 }
 
 func (s *submitService) submitBids(
@@ -153,7 +153,7 @@ func (s *submitService) submitBids(
 		err = replication.ErrDiskFull
 	}
 	if err = cmp.Or(err, s.barrier.CheckKeypers()); err == nil {
-		positions, err = dropUnsupportedPositions(ctx, s.replica, positions)
+		err = checkPositionFormat(ctx, s.replica, positions)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", admission.ErrNothingStored, err)

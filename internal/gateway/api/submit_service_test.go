@@ -20,19 +20,16 @@ func (r *laggingReplica) WaitReadIndex(context.Context) error {
 	return nil
 }
 
-func TestOnlyACurrentReplicaOfAnEarlierFormatDropsPositions(t *testing.T) {
-	positions := []bidlog.Position{{Number: 1}}
+func TestPositionsAreRefusedUntilTheirFormatIsActive(t *testing.T) {
 	for name, test := range map[string]struct {
-		current  replication.Status
-		expected []bidlog.Position
-		fails    bool
+		current replication.Status
+		fails   bool
 	}{
-		"rebuilt":       {current: replication.Status{CaughtUp: true, ActiveFormat: bidlog.SessionOrderFormat}, expected: positions},
+		"rebuilt":       {current: replication.Status{CaughtUp: true, ActiveFormat: bidlog.SessionOrderFormat}},
 		"being rebuilt": {fails: true},
-		"not upgraded":  {current: replication.Status{CaughtUp: true, ActiveFormat: bidlog.SessionOrderFormat - 1}},
+		"not upgraded":  {current: replication.Status{CaughtUp: true, ActiveFormat: bidlog.SessionOrderFormat - 1}, fails: true},
 	} {
-		kept, err := dropUnsupportedPositions(t.Context(), &laggingReplica{current: test.current}, positions)
-		require.Equal(t, test.expected, kept, name)
+		err := checkPositionFormat(t.Context(), &laggingReplica{current: test.current}, []bidlog.Position{{Number: 1}})
 		require.Equal(t, test.fails, err != nil, name)
 	}
 }

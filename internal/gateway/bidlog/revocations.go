@@ -26,7 +26,7 @@ const (
 	prefixRecoveryTime      byte = 'T'
 )
 
-// RecoveryMark is the time of a recovery under RootKey. It is all that a recovery by wire level 4 has recorded to end earlier credentials.
+// RecoveryMark is the time of a recovery under RootKey. It is all that a recovery in data format 4 has recorded to end earlier credentials.
 type RecoveryMark struct {
 	RootKey    network.Identity
 	UnixMillis int64

@@ -2,7 +2,7 @@
 // another gateway, so that it admits bids during a backfill of any length.
 //
 //	request:  minimum sequence (8) | version (1) | (trader (32) | bid ID (16) | preferred round (8))...
-//	response: sequence (8) | expired round (8) | (round (8) | epoch (8) | bid hash (32) | in version 2, receipt time (8))...
+//	response: sequence (8) | expired round (8) | (round (8) | epoch (8) | bid hash (32) | receipt time (8))...
 package peerlookup
 
 import (
@@ -23,16 +23,13 @@ import (
 )
 
 const (
-	// A peer below timesWireLevel knows only plainVersion. No bid has a time while such a peer is a member.
-	plainVersion   = 1
-	timesVersion   = 2
-	timesWireLevel = 5
+	formatVersion = 2
 
 	headerSize = 8 + 1
 	traderSize = len(network.Identity{})
 	nameSize   = traderSize + len(bid.ID{})
 	itemSize   = nameSize + 8
-	recordSize = 8 + 8 + len(network.Hash{})
+	recordSize = 8 + 8 + len(network.Hash{}) + 8
 	// callTimeout exceeds a round trip between any two regions, and bounds the delay that a paused peer causes.
 	callTimeout = 500 * time.Millisecond
 )
@@ -41,8 +38,6 @@ const (
 type Client struct {
 	// ListPeers returns the other gateways.
 	ListPeers func() []network.Identity
-	// GetWireLevel returns that of a connected peer.
-	GetWireLevel func(peer network.Identity) int
 	// Call returns the result of Answer at peer.
 	Call func(ctx context.Context, peer network.Identity, request []byte) ([]byte, error)
 
@@ -55,16 +50,11 @@ func (c *Client) FindBids(ctx context.Context, names []segment.BidName, minSeque
 	callPeer := func(ctx context.Context, peer network.Identity) (segment.Findings, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		version := byte(timesVersion)
-		// The level is 0 while the peer reconnects, and the first version would then omit a stored time.
-		if level := c.GetWireLevel(peer); level > 0 && level < timesWireLevel {
-			version = plainVersion
-		}
-		response, err := c.Call(ctx, peer, encodeRequest(names, minSequence, version))
+		response, err := c.Call(ctx, peer, encodeRequest(names, minSequence))
 		if err != nil {
 			return segment.Findings{}, err
 		}
-		return parseResponse(response, len(names), version)
+		return parseResponse(response, len(names))
 	}
 	if peer := c.preferred.Load(); peer != nil {
 		if findings, err := callPeer(ctx, *peer); err == nil {
@@ -85,9 +75,9 @@ func (c *Client) FindBids(ctx context.Context, names []segment.BidName, minSeque
 	return segment.Findings{}, err
 }
 
-func encodeRequest(names []segment.BidName, minSequence uint64, version byte) []byte {
+func encodeRequest(names []segment.BidName, minSequence uint64) []byte {
 	request := binary.BigEndian.AppendUint64(make([]byte, 0, headerSize+len(names)*itemSize), minSequence)
-	request = append(request, version)
+	request = append(request, formatVersion)
 	for _, name := range names {
 		request = append(append(request, name.Trader[:]...), name.ID[:]...)
 		request = binary.BigEndian.AppendUint64(request, uint64(name.PreferredRound))
@@ -99,8 +89,8 @@ func parseRequest(request []byte) (names []segment.BidName, minSequence uint64, 
 	if len(request)%itemSize != headerSize {
 		return nil, 0, fmt.Errorf("lookup request has %d bytes, expected %d plus a multiple of %d", len(request), headerSize, itemSize)
 	}
-	if version := request[headerSize-1]; version != plainVersion && version != timesVersion {
-		return nil, 0, fmt.Errorf("lookup request has version %d, expected %d or %d", version, plainVersion, timesVersion)
+	if version := request[headerSize-1]; version != formatVersion {
+		return nil, 0, fmt.Errorf("lookup request has version %d, expected %d", version, formatVersion)
 	}
 	for item := range slices.Chunk(request[headerSize:], itemSize) {
 		round := network.Round(binary.BigEndian.Uint64(item[nameSize:]))
@@ -109,26 +99,19 @@ func parseRequest(request []byte) (names []segment.BidName, minSequence uint64, 
 	return names, binary.BigEndian.Uint64(request), nil
 }
 
-func parseResponse(response []byte, nameCount int, version byte) (findings segment.Findings, err error) {
-	size := recordSize
-	if version == timesVersion {
-		size += 8
-	}
-	if expected := 16 + nameCount*size; len(response) != expected {
+func parseResponse(response []byte, nameCount int) (findings segment.Findings, err error) {
+	if expected := 16 + nameCount*recordSize; len(response) != expected {
 		return findings, fmt.Errorf("lookup response has %d bytes, expected %d", len(response), expected)
 	}
 	findings.Sequence = binary.BigEndian.Uint64(response)
 	findings.ExpiredThrough = network.Round(binary.BigEndian.Uint64(response[8:]))
-	for rest := response[16:]; len(rest) > 0; rest = rest[size:] {
-		record := segment.Record{
-			Round: network.Round(binary.BigEndian.Uint64(rest)),
-			Epoch: network.Epoch(binary.BigEndian.Uint64(rest[8:])),
-			Hash:  network.Hash(rest[16:]),
-		}
-		if version == timesVersion {
-			record.ReceivedAt = proof.ReceiptTime(binary.BigEndian.Uint64(rest[recordSize:]))
-		}
-		findings.Records = append(findings.Records, record)
+	for rest := response[16:]; len(rest) > 0; rest = rest[recordSize:] {
+		findings.Records = append(findings.Records, segment.Record{
+			Round:      network.Round(binary.BigEndian.Uint64(rest)),
+			Epoch:      network.Epoch(binary.BigEndian.Uint64(rest[8:])),
+			Hash:       network.Hash(rest[16:]),
+			ReceivedAt: proof.ReceiptTime(binary.BigEndian.Uint64(rest[recordSize-8:])),
+		})
 	}
 	return findings, nil
 }
@@ -143,14 +126,12 @@ func Answer(ctx context.Context, log *bidlog.Log, request []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	response := binary.BigEndian.AppendUint64(make([]byte, 0, 16+len(names)*(recordSize+8)), findings.Sequence)
+	response := binary.BigEndian.AppendUint64(make([]byte, 0, 16+len(names)*recordSize), findings.Sequence)
 	response = binary.BigEndian.AppendUint64(response, uint64(findings.ExpiredThrough))
 	for _, record := range findings.Records {
 		response = binary.BigEndian.AppendUint64(response, uint64(record.Round))
 		response = append(binary.BigEndian.AppendUint64(response, uint64(record.Epoch)), record.Hash[:]...)
-		if request[headerSize-1] == timesVersion {
-			response = binary.BigEndian.AppendUint64(response, uint64(record.ReceivedAt))
-		}
+		response = binary.BigEndian.AppendUint64(response, uint64(record.ReceivedAt))
 	}
 	return response, nil
 }

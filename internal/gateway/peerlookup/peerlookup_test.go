@@ -30,8 +30,7 @@ func TestGatewayWithoutHistoryGivesTheSameVerdicts(t *testing.T) {
 		peers := []network.Identity{{0}, {1}}
 		logs := []*bidlog.Log{nil, alsoWiped.Log, cluster.Leader.Log}
 		client := &Client{
-			ListPeers:    func() []network.Identity { return peers },
-			GetWireLevel: func(network.Identity) int { return timesWireLevel },
+			ListPeers: func() []network.Identity { return peers },
 			Call: func(ctx context.Context, peer network.Identity, request []byte) ([]byte, error) {
 				if logs[peer[0]] == nil { // This peer is paused.
 					<-ctx.Done()
@@ -71,8 +70,7 @@ func TestPeerSelectsTheBidOfTheSubmittedRoundAmongTwoWithOneID(t *testing.T) {
 		incomplete := cluster.AddReplica()
 		incomplete.InstallSnapshot(cluster.Leader)
 		client := &Client{
-			ListPeers:    func() []network.Identity { return []network.Identity{{0}} },
-			GetWireLevel: func(network.Identity) int { return timesWireLevel },
+			ListPeers: func() []network.Identity { return []network.Identity{{0}} },
 			Call: func(ctx context.Context, _ network.Identity, request []byte) ([]byte, error) {
 				return Answer(ctx, cluster.Leader.Log, request)
 			},
@@ -93,16 +91,16 @@ func newTimeoutContext(t *testing.T) context.Context {
 func FuzzMessages(f *testing.F) {
 	cluster := bidlogtest.NewCluster(f)
 	f.Add(make([]byte, 8+2*nameSize))
-	f.Add(encodeRequest(make([]segment.BidName, 2), 0, timesVersion))
+	f.Add(encodeRequest(make([]segment.BidName, 2), 0))
 	f.Add(make([]byte, 16+recordSize))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if findings, err := parseResponse(message, 1, plainVersion); err == nil {
+		if findings, err := parseResponse(message, 1); err == nil {
 			require.Len(t, findings.Records, 1)
 		}
 		if response, err := Answer(t.Context(), cluster.Leader.Log, message); err == nil {
 			names, _, err := parseRequest(message)
 			require.NoError(t, err)
-			_, err = parseResponse(response, len(names), message[headerSize-1])
+			_, err = parseResponse(response, len(names))
 			require.NoError(t, err)
 		}
 	})

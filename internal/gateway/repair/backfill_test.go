@@ -48,29 +48,26 @@ func TestNewestSpansComeFirst(t *testing.T) {
 
 func TestNewestRoundsComeFirst(t *testing.T) {
 	// Rounds 1 to 6 and 8 are small enough for a batch, whose call names round 1. Round 1025 starts the second span.
-	for isOutdated, expected := range map[bool][]network.Round{false: {1027, 1026, 1025, 9, 1, 7}, true: {1027, 1026, 1025, 9, 8, 7, 6, 5, 4, 3, 2, 1}} {
-		g := newTestGroup(t, 10)
-		g.settleRound(7, unbatchedBidCount)
-		g.settleRound(8, 1)
-		for _, round := range []network.Round{9, 1025, 1026, 1027} {
-			g.settleRound(round, unbatchedBidCount)
-		}
-		g.addMembers(1)
-		g.members[0].isOutdated = isOutdated
-		wiped, mesh := g.addWipedMember()
-		pass := &backfillPass{repairer: wiped.service, failed: &failureSet{}, deadline: time.Now().Add(time.Hour)}
-		pass.workers.SetLimit(1) // The calls then have the order in which their tasks start.
-		pass.repairSpans(t.Context(), wiped.History.GetMissing())
-		require.True(t, wiped.History.GetMissing().IsEmpty())
-		var actual []network.Round
-		for index, id := range mesh.requestedIDs {
-			if id.Kind == segment.KindBids {
-				require.Contains(t, mesh.requestedIDs[:index], segment.GetArchiveID(id.Round))
-				actual = append(actual, id.Round)
-			}
-		}
-		require.Equal(t, expected, slices.Compact(actual), "isOutdated is %t", isOutdated)
+	g := newTestGroup(t, 10)
+	g.settleRound(7, unbatchedBidCount)
+	g.settleRound(8, 1)
+	for _, round := range []network.Round{9, 1025, 1026, 1027} {
+		g.settleRound(round, unbatchedBidCount)
 	}
+	g.addMembers(1)
+	wiped, mesh := g.addWipedMember()
+	pass := &backfillPass{repairer: wiped.service, failed: &failureSet{}, deadline: time.Now().Add(time.Hour)}
+	pass.workers.SetLimit(1) // The calls then have the order in which their tasks start.
+	pass.repairSpans(t.Context(), wiped.History.GetMissing())
+	require.True(t, wiped.History.GetMissing().IsEmpty())
+	var actual []network.Round
+	for index, id := range mesh.requestedIDs {
+		if id.Kind == segment.KindBids {
+			require.Contains(t, mesh.requestedIDs[:index], segment.GetArchiveID(id.Round))
+			actual = append(actual, id.Round)
+		}
+	}
+	require.Equal(t, []network.Round{1027, 1026, 1025, 9, 1, 7}, slices.Compact(actual))
 }
 
 func TestNewestBatchComesFirst(t *testing.T) {

@@ -11,9 +11,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// batchWireLevel is the first at which a gateway serves batchMarker.
-const batchWireLevel = 5
-
 // serveBatch takes the bytes after batchMarker.
 func (s *Repairer) serveBatch(data []byte) ([]byte, error) {
 	rounds := make([]segment.RoundSize, len(data)/binary.Size(segment.RoundSize{}))
@@ -24,7 +21,7 @@ func (s *Repairer) serveBatch(data []byte) ([]byte, error) {
 }
 
 func (s *Repairer) listBatchSources() []network.Identity {
-	return slices.DeleteFunc(s.listPeers(), func(peer network.Identity) bool { return s.config.Mesh.GetWireLevel(peer) < batchWireLevel })
+	return slices.DeleteFunc(s.listPeers(), func(peer network.Identity) bool { return s.config.Mesh.GetWireLevel(peer) == 0 })
 }
 
 // fetchBatch asks one member after another for the rounds that are still pending. It reports no failure,

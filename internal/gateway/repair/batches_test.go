@@ -101,15 +101,12 @@ func TestBackfillKeepsReceiptTimes(t *testing.T) {
 	}
 }
 
-func TestSmallRoundsTakeOneCallUnlessThePeerIsOutdated(t *testing.T) {
-	for isOutdated, expectedCount := range map[bool]int{false: 1 + 1, true: 1 + settledRoundCount} {
-		g := newTestGroup(t, 10)
-		g.addMembers(1)
-		g.members[0].isOutdated = isOutdated
-		wiped, callCount := g.backfillWipedMember()
-		require.Equal(t, expectedCount, callCount)
-		wiped.requireBidSets()
-	}
+func TestSmallRoundsTakeOneCall(t *testing.T) {
+	g := newTestGroup(t, 10)
+	g.addMembers(1)
+	wiped, callCount := g.backfillWipedMember()
+	require.Equal(t, 1+1, callCount)
+	wiped.requireBidSets()
 }
 
 func TestBatchTakesEachRoundFromAPeerThatHasItWhole(t *testing.T) {

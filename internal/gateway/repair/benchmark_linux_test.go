@@ -40,10 +40,7 @@ var (
 // distantPeer is a connectedPeer behind a link of unlimited bandwidth.
 type distantPeer struct {
 	*connectedPeer
-	wireLevel int
 }
-
-func (p distantPeer) GetWireLevel(network.Identity) int { return p.wireLevel }
 
 func (p distantPeer) Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error) {
 	time.Sleep(*benchmarkRoundTrip)
@@ -69,8 +66,7 @@ func BenchmarkHistory(b *testing.B) {
 				h.writeHistory()
 				source := h.measureStart()
 				h.measureLookups(source)
-				h.measureBackfill(source, batchWireLevel-1, "single")
-				h.measureBackfill(source, batchWireLevel, "batched")
+				h.measureBackfill(source, "batched")
 				h.measureExpiry(source)
 			}
 		})
@@ -174,12 +170,12 @@ func (h *historyBenchmark) measureLookups(store *segment.Store) {
 }
 
 // measureBackfill ends when all rounds are synced and indexed.
-func (h *historyBenchmark) measureBackfill(source *segment.Store, wireLevel int, name string) {
+func (h *historyBenchmark) measureBackfill(source *segment.Store, name string) {
 	store, _ := h.createStore()
 	require.NoError(h, store.Load(h.view))
 	server, _ := newConnectedService(&bidlogtest.Replica{History: source}, nil)
 	service, peer := newConnectedService(&bidlogtest.Replica{History: store}, server)
-	service.config.Mesh, service.config.Genesis = distantPeer{peer, wireLevel}, networktest.New(h, networktest.Options{}).Chain.Genesis
+	service.config.Mesh, service.config.Genesis = distantPeer{peer}, networktest.New(h, networktest.Options{}).Chain.Genesis
 	ctx, cancel := context.WithCancel(h.Context())
 	var tasks errgroup.Group
 	start := time.Now()

@@ -83,7 +83,7 @@ const (
 	salvagedBidSetMarker
 	// strictMarker is rawMarker for Store.ReadRawStrictly.
 	strictMarker
-	// appliedMarker is rawMarker without the refusal. A gateway below wire level 5 refuses it as malformed.
+	// appliedMarker is rawMarker without the refusal.
 	appliedMarker
 	// batchMarker selects Store.ReadRounds, whose argument follows it.
 	batchMarker

@@ -11,9 +11,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// divergenceWireLevel is the first at which a gateway's raw reads omit the archive records that may be of a superseded history.
-const divergenceWireLevel = 5
-
 func (s *Repairer) serveRaw(request chunkRequest, marker byte) ([]byte, error) {
 	if request.MaxBytes == 0 || request.MaxBytes > segment.MaxChunkSize {
 		return nil, fmt.Errorf("raw request has MaxBytes %d, expected 1 to %d", request.MaxBytes, segment.MaxChunkSize)
@@ -90,7 +87,6 @@ func (s *Repairer) listCopies(ctx context.Context, id segment.ID, ignoreUnreacha
 		if _, err := source.Read(ctx, id, 0, 1); err != nil {
 			return source, err
 		}
-		source.HasNoDivergence = s.config.Mesh.GetWireLevel(peer) < divergenceWireLevel
 		data, err := s.config.Mesh.Call(ctx, peer, transport.KindFetchInventory, nil)
 		if err == nil {
 			source.Inventory, err = segment.ParseInventory(data)

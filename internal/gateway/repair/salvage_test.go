@@ -46,15 +46,6 @@ type testMember struct {
 	group   *testGroup
 	service *Repairer
 	isDown  bool
-	// isOutdated makes the member answer like one below divergenceWireLevel.
-	isOutdated bool
-}
-
-func (m *testMember) GetWireLevel(peer network.Identity) int {
-	if m.group.members[peer[0]].isOutdated {
-		return divergenceWireLevel - 1
-	}
-	return transport.WireLevel
 }
 
 func (m *testMember) ListReplicas() []network.Identity {
@@ -69,9 +60,6 @@ func (m *testMember) ListReplicas() []network.Identity {
 
 func (m *testMember) Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error) {
 	if other := m.group.members[to[0]]; !other.isDown {
-		if data, isServed := other.serveOutdatedRead(request); isServed {
-			return data, nil
-		}
 		response, err := (&connectedPeer{other: other.service}).Call(ctx, to, kind, request)
 		if err != nil {
 			return nil, transport.RemoteError(err.Error())

@@ -26,8 +26,6 @@ type Copy struct {
 	Read      RawReader
 	// ReadStrictly returns the result of ReadRawStrictly.
 	ReadStrictly RawReader
-	// HasNoDivergence is set for a gateway whose version does not record which archive records may be superseded, and so serves all.
-	HasNoDivergence bool
 }
 
 // ReadRaw returns the unverified bytes of a segment from offset on, with zeros for holes and unreadable blocks.

@@ -2,7 +2,6 @@ package auctionlog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -52,9 +51,7 @@ func (l *Log) Survey(ctx context.Context, role network.Role) (*auction.Certifica
 // fetchSignerStatus returns once the copy has the records that peer claims, so a false claim is no answer.
 func (l *Log) fetchSignerStatus(ctx context.Context, peer network.Identity, role network.Role) (*auction.Certificate, error) {
 	status, err := transport.NewCall[peerpb.AuctionSignerStatus](l.caller, transport.KindAuctionSignerStatus, &peerpb.AuctionHead{})(ctx, peer)
-	if errors.Is(err, transport.ErrUnsupportedKind) {
-		return nil, nil // An older version has signed nothing.
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if err := l.FetchThrough(ctx, peer, status.GetHeadIndex()); err != nil || len(status.GetSignedRecord()) == 0 {

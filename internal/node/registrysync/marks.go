@@ -127,10 +127,6 @@ func (m *marks) computeHash(rosterVersion uint64, last network.Assignment) []byt
 // compare relates the confirmed history of a registry node to this node's copy. Both results are false while that is too short to tell.
 func (m *marks) compare(node network.Identity, head *peerpb.ScheduleHead) (isHeld, isContradicted bool) {
 	f, mark := m.follower, head.GetConfirmed()
-	if mark == nil {
-		// A registry node of wire level 4 serves whatever it holds.
-		return !isAhead(head, f.GetHead()) && !f.heads.hasConflict(node), false
-	}
 	last, found := f.findLastAssignment(mark.GetEntryCount(), true)
 	if own := m.computeHash(mark.GetRosterVersion(), last); (found || mark.GetEntryCount() == 0) && own != nil && len(mark.GetHash()) > 0 {
 		return bytes.Equal(own, mark.GetHash()), !bytes.Equal(own, mark.GetHash())
@@ -193,8 +189,6 @@ func (m *marks) run(ctx context.Context) error {
 			switch isHeld, isContradicted := m.compare(node, head); {
 			case isContradicted:
 				m.follower.progress.Notify() // The store's task decides whether to discard anything.
-			case isHeld && head.GetConfirmed() == nil:
-				m.raise(head.GetRosterVersion(), head.GetEntryCount())
 			case isHeld:
 				m.adoptMark(ctx, head.GetConfirmed())
 			}

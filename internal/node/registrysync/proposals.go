@@ -19,17 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const (
-	proposalFilePrefix = Subdirectory + "/proposal-"
-	// ConfirmingWireLevel is the first at which nodes copy proposals, and serve only what is confirmed.
-	ConfirmingWireLevel = 5
-)
-
-// IsOutdatedPeer reports whether peer is connected with a wire level below ConfirmingWireLevel.
-func IsOutdatedPeer(mesh *transport.Mesh, peer network.Identity) bool {
-	level := mesh.GetWireLevel(peer)
-	return level > 0 && level < ConfirmingWireLevel
-}
+const proposalFilePrefix = Subdirectory + "/proposal-"
 
 // proposalCopies holds the pending roster proposals outside the registry's log. A keyper has a file for each.
 type proposalCopies struct {
@@ -165,9 +155,6 @@ func (p *proposalCopies) serveFetch(_ context.Context, _ network.Identity, encod
 // fetchFrom merges the proposals of peer. Each takes a call, because all of them may exceed a message.
 func (p *proposalCopies) fetchFrom(ctx context.Context, peer network.Identity) error {
 	mesh, request := p.store.config.Mesh, &peerpb.ProposalRequest{}
-	if IsOutdatedPeer(mesh, peer) {
-		return nil
-	}
 	addKnown := func(proposal *schedule.Proposal) {
 		digest := proposal.ComputeDigest()
 		request.KnownDigests = append(request.KnownDigests, digest[:])

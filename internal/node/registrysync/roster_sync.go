@@ -94,8 +94,7 @@ func (f *Follower) fetchRosters(ctx context.Context, peer network.Identity) (str
 		update, err := transport.NewCall[peerpb.ScheduleUpdate](f.config.Mesh, transport.KindScheduleFetch, request)(ctx, peer)
 		if err == nil {
 			_, err = f.importResponse(peer, &peerpb.ScheduleUpdate{RosterChanges: update.GetRosterChanges()})
-			isCurrent := update.GetIsCurrent() || update.ConfirmedCount == nil // A gateway of wire level 4 does not say.
-			if isCurrent && update.GetHead().GetRosterVersion() <= f.GetChain().GetLatestRoster().Version {
+			if update.GetIsCurrent() && update.GetHead().GetRosterVersion() <= f.GetChain().GetLatestRoster().Version {
 				return struct{}{}, nil
 			}
 		}

@@ -2,7 +2,6 @@ package registrysync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -51,8 +50,7 @@ func (f *Follower) CopyRosterToGateways(ctx context.Context, version uint64) err
 	sendCopy := f.NewCopyCall(&peerpb.ScheduleHead{RosterVersion: version}, nil)
 	copyToGateway := func(ctx context.Context, gateway network.Identity) (struct{}, error) {
 		for {
-			// A gateway of wire level 4 neither has the call nor asks its peers for rosters.
-			if _, err := sendCopy(ctx, gateway); err == nil || errors.Is(err, transport.ErrUnsupportedKind) {
+			if _, err := sendCopy(ctx, gateway); err == nil {
 				return struct{}{}, nil
 			} else if !wakeup.Sleep(ctx, retryDelay) {
 				return struct{}{}, err

@@ -31,7 +31,7 @@ type kindSpec struct {
 	senders []network.Role
 	// maxSize bounds a message or request.
 	maxSize int
-	// level is the lowest wire level that has the kind.
+	// level is the lowest wire level that has the kind and may connect.
 	level int
 }
 
@@ -104,7 +104,7 @@ const (
 	KindPullGenerations
 	KindGenerationClaim
 	KindRevocations
-	KindGenerationCopy
+	_
 	KindFetchGenerationCopy
 )
 
@@ -117,9 +117,6 @@ const KindRelayPosition Kind = 132
 // KindConfirmationNotice tells the other gateways of a market which entry the witnesses have confirmed.
 const KindConfirmationNotice Kind = 130
 
-// KindGatewayRecordCopy leaves a gateway's record of its group with a keyper.
-const KindGatewayRecordCopy Kind = 51
-
 // KindFetchCountersignatures asks a registry node for the countersignatures and its denials of closed rounds.
 const KindFetchCountersignatures Kind = 50
 
@@ -131,9 +128,6 @@ const (
 
 // KindAnchorSynced tells a gateway the bid set of an anchor that a registry node has synced.
 const KindAnchorSynced Kind = 56
-
-// KindFetchArchivedCopies has no handler. A gateway of wire level 4 still sends it, and accepts an error.
-const KindFetchArchivedCopies Kind = 57
 
 // What decides that a round has no anchor.
 const (
@@ -229,61 +223,60 @@ const KindKeyperRelay Kind = 175
 // kindSpecs lists every kind.
 var kindSpecs = [256]kindSpec{
 	// Replication.
-	KindRaftMessage:    {"raft message", Raft, replicas, MaxMessageSize, 4},
-	KindReplicaStatus:  {"replica status", Raft, replicas, 64 << 10, 4},
-	KindPropose:        {"propose", Raft, replicas, MaxMessageSize, 4},
-	KindProposeRelayed: {"propose relayed", Raft, replicas, MaxMessageSize, 4},
-	KindCommand:        {"command", Raft, replicas, MaxMessageSize, 4},
-	KindCompactAppend:  {"compact append", Raft, replicas, MaxMessageSize, 4},
-	KindCommandRequest: {"command request", Raft, replicas, 8, 4},
-	KindReadIndex:      {"read index", Raft, replicas, 0, 4},
-	KindSnapshotChunk:  {"snapshot chunk", Bulk, replicas, MaxMessageSize, 4},
+	KindRaftMessage:    {"raft message", Raft, replicas, MaxMessageSize, 5},
+	KindReplicaStatus:  {"replica status", Raft, replicas, 64 << 10, 5},
+	KindPropose:        {"propose", Raft, replicas, MaxMessageSize, 5},
+	KindProposeRelayed: {"propose relayed", Raft, replicas, MaxMessageSize, 5},
+	KindCommand:        {"command", Raft, replicas, MaxMessageSize, 5},
+	KindCompactAppend:  {"compact append", Raft, replicas, MaxMessageSize, 5},
+	KindCommandRequest: {"command request", Raft, replicas, 8, 5},
+	KindReadIndex:      {"read index", Raft, replicas, 0, 5},
+	KindSnapshotChunk:  {"snapshot chunk", Bulk, replicas, MaxMessageSize, 5},
 
-	KindProposeAuthorized: {"propose authorized", Raft, gateways, MaxMessageSize, 4},
+	KindProposeAuthorized: {"propose authorized", Raft, gateways, MaxMessageSize, 5},
 	KindProposeOrdered:    {"propose ordered", Raft, gateways, MaxMessageSize, 5},
 
 	// The repair of a replica.
-	KindPinState:     {"pin state", Bulk, replicas, 64, 4},
-	KindFetchRange:   {"fetch range", Bulk, replicas, MaxMessageSize, 4},
-	KindFetchValues:  {"fetch values", Bulk, replicas, MaxMessageSize, 4},
-	KindFetchEntries: {"fetch entries", Bulk, replicas, MaxMessageSize, 4},
+	KindPinState:     {"pin state", Bulk, replicas, 64, 5},
+	KindFetchRange:   {"fetch range", Bulk, replicas, MaxMessageSize, 5},
+	KindFetchValues:  {"fetch values", Bulk, replicas, MaxMessageSize, 5},
+	KindFetchEntries: {"fetch entries", Bulk, replicas, MaxMessageSize, 5},
 
 	// The backfill of a gateway's history.
-	KindFetchInventory: {"fetch inventory", Bulk, gateways, MaxMessageSize, 4},
-	KindFetchHistory:   {"fetch history", Bulk, gateways, MaxMessageSize, 4},
-	KindFetchExpiry:    {"fetch expiry", Bulk, gateways, 0, 4},
-	KindApplyCommitted: {"apply committed", Bulk, gateways, MaxMessageSize, 4},
+	KindFetchInventory: {"fetch inventory", Bulk, gateways, MaxMessageSize, 5},
+	KindFetchHistory:   {"fetch history", Bulk, gateways, MaxMessageSize, 5},
+	KindFetchExpiry:    {"fetch expiry", Bulk, gateways, 0, 5},
+	KindApplyCommitted: {"apply committed", Bulk, gateways, MaxMessageSize, 5},
 
 	// Triggers, the schedule and the DKG board.
-	KindTicks:         {"ticks", Live, anyRole, 2 << 10, 4},
-	KindProbe:         {"probe", Live, anyRole, 64, 4},
-	KindProbeAnswer:   {"probe answer", Live, registries, 64, 4},
-	KindClockSample:   {"clock sample", Live, registries, 0, 4},
-	KindScheduleHead:  {"schedule head", Live, anyRole, 256, 4},
-	KindScheduleFetch: {"schedule fetch", Bulk, anyRole, 256, 4},
+	KindTicks:         {"ticks", Live, anyRole, 2 << 10, 5},
+	KindProbe:         {"probe", Live, anyRole, 64, 5},
+	KindProbeAnswer:   {"probe answer", Live, registries, 64, 5},
+	KindClockSample:   {"clock sample", Live, registries, 0, 5},
+	KindScheduleHead:  {"schedule head", Live, anyRole, 256, 5},
+	KindScheduleFetch: {"schedule fetch", Bulk, anyRole, 256, 5},
 	KindScheduleCopy:  {"schedule copy", Bulk, registries, 4 << 20, 5},
 	KindProposalFetch: {"proposal fetch", Bulk, registries, 4 << 20, 5},
-	KindBoardHead:     {"board head", Live, registries, 64 << 10, 4},
-	KindBoardFetch:    {"board fetch", Bulk, keypers, 64, 4},
-	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 4},
+	KindBoardHead:     {"board head", Live, registries, 64 << 10, 5},
+	KindBoardFetch:    {"board fetch", Bulk, keypers, 64, 5},
+	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 5},
 
-	KindConnectedKeypers: {"connected keypers", Live, registries, 0, 4},
+	KindConnectedKeypers: {"connected keypers", Live, registries, 0, 5},
 	KindReleasedLock:     {"released lock", Bulk, registries, 0, 5},
-	KindBoardCopyHash:    {"board copy hash", Bulk, registries, 64, 4},
-	KindBoardCopyFetch:   {"board copy fetch", Bulk, registries, 64, 4},
+	KindBoardCopyHash:    {"board copy hash", Bulk, registries, 64, 5},
+	KindBoardCopyFetch:   {"board copy fetch", Bulk, registries, 64, 5},
 	KindPeerBoardHash:    {"peer board hash", Bulk, keypers, 64, 6},
 
 	// Opening times, cutoffs and anchors.
-	KindClockRequest:     {"clock request", Live, anyRole, 0, 4},
-	KindCountersignature: {"countersignature", Live, registries, 512, 4},
-	KindPositionedBidSet: {"positioned bid set", Live, gateways, 1 << 10, 4},
+	KindClockRequest:     {"clock request", Live, anyRole, 0, 5},
+	KindCountersignature: {"countersignature", Live, registries, 512, 5},
+	KindPositionedBidSet: {"positioned bid set", Live, gateways, 1 << 10, 5},
 
 	// The restoration of lost anchors.
-	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 16 << 10, 4},
-	KindCountersignatureCopy:   {"countersignature copy", Live, registries, 512, 4},
-	KindCountersignatureSynced: {"countersignature synced", Live, registries, 512, 4},
-	KindFetchArchivedCopies:    {"fetch archived copies", Bulk, gateways, 4 << 10, 4},
-	KindAnchorSynced:           {"anchor synced", Live, registries, 512, 4},
+	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 16 << 10, 5},
+	KindCountersignatureCopy:   {"countersignature copy", Live, registries, 512, 5},
+	KindCountersignatureSynced: {"countersignature synced", Live, registries, 512, 5},
+	KindAnchorSynced:           {"anchor synced", Live, registries, 512, 5},
 
 	KindRegister: {"register", Live, anyRole, 4 << 20, 5},
 
@@ -306,26 +299,24 @@ var kindSpecs = [256]kindSpec{
 	KindNeededRounds: {"needed rounds", Bulk, gateways, 4 << 10, 5},
 
 	// The gateways' generations.
-	KindGeneration:          {"generation", Live, gateways, 96 << 10, 4},
-	KindGenerationClaim:     {"generation claim", Bulk, gateways, 8 << 20, 4},
-	KindRevocations:         {"revocations", Bulk, gateways, 8 << 20, 4},
-	KindPullGenerations:     {"pull generations", Bulk, registries, 8 << 20, 4},
-	KindGenerationCopy:      {"generation copy", Live, registries, 1 << 20, 4},
-	KindFetchGenerationCopy: {"fetch generation copy", Live, registries, 1 << 20, 4},
-	KindGatewayRecordCopy:   {"gateway record copy", Live, gateways, 4 << 10, 4},
+	KindGeneration:          {"generation", Live, gateways, 96 << 10, 5},
+	KindGenerationClaim:     {"generation claim", Bulk, gateways, 8 << 20, 5},
+	KindRevocations:         {"revocations", Bulk, gateways, 8 << 20, 5},
+	KindPullGenerations:     {"pull generations", Bulk, registries, 8 << 20, 5},
+	KindFetchGenerationCopy: {"fetch generation copy", Live, registries, 1 << 20, 5},
 	KindRelayPosition:       {"relay position", Live, gateways, 16 << 10, 6},
 	KindConfirmationNotice:  {"confirmation notice", Live, gateways, 8 << 10, 5},
 
 	// The groups' founding.
-	KindRegistryFounding: {"registry founding", Live, registries, 8, 4},
-	KindGatewayFounding:  {"gateway founding", Live, gateways, 8, 4},
+	KindRegistryFounding: {"registry founding", Live, registries, 8, 5},
+	KindGatewayFounding:  {"gateway founding", Live, gateways, 8, 5},
 
 	// Releases and range sync.
-	KindRelease:           {"release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10, 4},
-	KindFetchReleases:     {"fetch releases", Bulk, []network.Role{network.RoleKeyper, network.RoleGateway}, 64, 4},
-	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10, 4},
-	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 4},
-	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 4},
+	KindRelease:           {"release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10, 5},
+	KindFetchReleases:     {"fetch releases", Bulk, []network.Role{network.RoleKeyper, network.RoleGateway}, 64, 5},
+	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10, 5},
+	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 5},
+	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 5},
 	KindRelayReleases:     {"relay releases", Bulk, replicas, 64, 5},
 
 	KindLockRelease:           {"lock release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10, 5},
@@ -335,11 +326,11 @@ var kindSpecs = [256]kindSpec{
 	KindCheckLocksArchived:    {"check locks archived", Bulk, keypers, 64, 5},
 	KindRelayLockReleases:     {"relay lock releases", Bulk, replicas, 64, 5},
 
-	KindVoterReport:          {"voter report", Live, gateways, 16 << 10, 4},
+	KindVoterReport:          {"voter report", Live, gateways, 16 << 10, 5},
 	KindFetchRetiredGateways: {"fetch retired gateways", Bulk, gateways, 8, 5},
 
 	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
-	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 4},
+	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 5},
 }
 
 func (k Kind) String() string {

@@ -14,7 +14,7 @@ const (
 	WireLevel = 6
 	// minWireLevel is the lowest level that may connect. An older node completes the handshake, which
 	// identifies it for the diagnosis, and is then refused.
-	minWireLevel = 4
+	minWireLevel = 5
 )
 
 // ErrUnsupportedKind means that the peer runs a version that does not know the kind. The request was not sent.

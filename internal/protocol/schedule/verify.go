@@ -24,7 +24,7 @@ func VerifyEntry(chain *network.Chain, message *peerpb.ScheduleEntry) (*network.
 }
 
 // NormalizeAssignment lowers the roster version to the one that last added or removed a registry node.
-// Nodes of wire level 4 compare assignments in that form.
+// Schedule heads have the hash of that form.
 func NormalizeAssignment(chain *network.Chain, assignment network.Assignment) network.Assignment {
 	signers, err := chain.GetRoster(assignment.RosterVersion)
 	if err != nil {

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,12 +22,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const (
-	// reservationsTimeout is how long a recovery waits for a silent registry node that could spare it some marks.
-	reservationsTimeout = 2 * time.Second
-	// unreportedMaxFormat is that of a gateway of wire level 4.
-	unreportedMaxFormat = 4
-)
+// reservationsTimeout is how long a recovery waits for a silent registry node that could spare it some marks.
+const reservationsTimeout = 2 * time.Second
 
 // ErrSuperseded means that a concurrent recovery has claimed a higher generation.
 var ErrSuperseded = errors.New(`another recovery has superseded this one; follow it with "tuvalo status"`)
@@ -66,7 +61,7 @@ func (c *Client) newClaimRequest(claimed *record) *record {
 // checkClaimFormat refuses a gateway that cannot read its group's data. Its upgraded peers ignore it,
 // so it would take them for unreachable, and recover without their bids.
 func checkClaimFormat(known, claimed *record) error {
-	if maxFormat := cmp.Or(claimed.GetMaxFormat(), unreportedMaxFormat); maxFormat < known.GetFormat() {
+	if maxFormat := claimed.GetMaxFormat(); maxFormat < known.GetFormat() {
 		return fmt.Errorf("the market has data format %d, but this gateway reads at most format %d; upgrade it before a recovery", known.GetFormat(), maxFormat)
 	}
 	return nil

@@ -95,7 +95,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	c.keyperReserver = newKeyperReserver(c.keypers, runtime.MarketID, func(round network.Round) {
 		c.learnRecord(&record{UnwitnessedRound: uint64(round)})
 	})
-	c.positions = newKeyperPositions(c.keypers, runtime.Mesh, runtime.MarketID, c.keyperReserver.register)
+	c.positions = newKeyperPositions(c.keypers, runtime.MarketID, c.keyperReserver.register)
 	c.witnessedRound = promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "tuvalo_gateway_witnessed_round", Help: "The last closed round that a registry majority has confirmed to this gateway.",
 	})

@@ -10,7 +10,7 @@ func (c *Client) ConfirmConsumerUse(ctx context.Context) error {
 }
 
 // HasConsumers follows CommitClaim, and reports whether any earlier generation may have added a consumer.
-// It uses the keypers' value too, because a registry node of wire level 4 does not merge that field.
+// It uses the keypers' value too, because a registry node's stored record may be from a version that did not merge that field.
 func (c *Client) HasConsumers() bool {
 	return c.getRecord().GetHasConsumers() || c.positions.record.Get().GetHasConsumers()
 }

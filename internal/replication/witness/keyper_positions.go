@@ -9,9 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -25,15 +23,11 @@ const recordName = "record"
 // keyperReportInterval exceeds the default period, so that the confirmations of the closes make the reports unnecessary.
 const keyperReportInterval = 1500 * time.Millisecond
 
-func newRecordRegister(keypers *quorum.Client, mesh transport.Caller, market network.Hash, dependencies ...quorum.Dependency) *quorum.Register[*record] {
+func newRecordRegister(keypers *quorum.Client, market network.Hash, dependencies ...quorum.Dependency) *quorum.Register[*record] {
 	return quorum.NewRegister(keypers, quorum.Config[*record]{
 		Group: quorum.Group(market), Name: recordName, Merge: mergeRecords, Check: checkRecord, Dependencies: dependencies,
 		GetFence: func(value *record) []uint64 {
 			return []uint64{value.GetNumber(), value.GetGroupId(), value.GetFenceTerm()}
-		},
-		CallOlderKeyper: func(ctx context.Context, keyper network.Identity, value *record) error {
-			_, err := transport.NewCall[durationpb.Duration](mesh, transport.KindGatewayRecordCopy, value)(ctx, keyper)
-			return err
 		},
 	})
 }
@@ -53,12 +47,12 @@ type keyperPositions struct {
 }
 
 // newKeyperPositions makes each holder of a position hold the term starts and reserved too, because a recovery needs all three.
-func newKeyperPositions(keypers *quorum.Client, mesh transport.Caller, market network.Hash, reserved quorum.Dependency) *keyperPositions {
+func newKeyperPositions(keypers *quorum.Client, market network.Hash, reserved quorum.Dependency) *keyperPositions {
 	mergeAll := func(a, b *peerpb.TermStarts) *peerpb.TermStarts {
 		return &peerpb.TermStarts{Starts: mergeTermStarts(replication.MaxTermStartCount, a.GetStarts(), b.GetStarts())}
 	}
 	termStarts := quorum.NewRegister(keypers, quorum.Config[*peerpb.TermStarts]{Group: quorum.Group(market), Name: "term-starts", Merge: mergeAll})
-	return &keyperPositions{keypers: keypers, record: newRecordRegister(keypers, mesh, market, termStarts, reserved), termStarts: termStarts}
+	return &keyperPositions{keypers: keypers, record: newRecordRegister(keypers, market, termStarts, reserved), termStarts: termStarts}
 }
 
 // selectSyncedFields returns the fields that change rarely enough for an immediate fsync at each keyper.

@@ -46,7 +46,7 @@ func (s *Server) mergeKeyperRecords(ctx context.Context, unsigned *unsignedReade
 	for _, market := range chain.GetLatestRoster().ListMarkets() {
 		reads.Go(func() error {
 			id := market.ComputeID(chain.ID)
-			fetched, err := newRecordRegister(s.keypers, s.runtime.Mesh, id).Fetch(ctx)
+			fetched, err := newRecordRegister(s.keypers, id).Fetch(ctx)
 			if fetched != nil {
 				s.mergeRecord(id.String(), fetched)
 			}

@@ -55,7 +55,7 @@ func (c *Client) confirmByAnyRoute(ctx context.Context, direct *keyperCall) (err
 
 // serveRelay answers with any higher generation or fence that the keypers have.
 func (s *Server) serveRelay(ctx context.Context, from caller, signed *peerpb.QuorumEntry) (*response, error) {
-	register := newRecordRegister(s.keypers, s.runtime.Mesh, s.runtime.Mesh.GetPeerMarket(from.identity))
+	register := newRecordRegister(s.keypers, s.runtime.Mesh.GetPeerMarket(from.identity))
 	err := register.RelayEntry(ctx, signed)
 	return &response{Record: register.Get()}, err
 }

@@ -49,10 +49,6 @@ func newKeyperReserver(keypers *quorum.Client, market network.Hash, recordUnwitn
 		keypers: keypers, recordUnwitnessed: recordUnwitnessed, syncDue: make(chan struct{}, 1),
 		register: quorum.NewRegister(keypers, quorum.Config[*reservations]{
 			Group: quorum.Group(market), Name: "reservations", Merge: mergeReservations,
-			CallOlderKeyper: func(_ context.Context, _ network.Identity, value *reservations) error {
-				recordUnwitnessed(setkey.GetLastRound(decodeRounds(value.GetRounds())))
-				return nil
-			},
 		}),
 	}
 }

@@ -69,7 +69,7 @@ func (t *noticeTable) handleDisconnect(peer network.Identity) {
 }
 
 // waitConfirmed reports whether both witnesses have confirmed entry, and the confirming keypers hold the reservations of rounds.
-// It returns false at once if no such notice is to be expected, for example from a leader of wire level 4, which sends none.
+// It returns false at once if no such notice is to be expected.
 func (t *noticeTable) waitConfirmed(ctx context.Context, entry replication.Checkpoint, rounds []network.Round) bool {
 	return t.waitCovered(ctx, &t.completedChanged, &t.areReceiptsStalled, func() (isApplicable, isReached bool) {
 		isReserved := !slices.ContainsFunc(rounds, func(round network.Round) bool { return !t.reserved.Contains(round) })

@@ -35,14 +35,12 @@ func TestUpgradeNeitherEndsNorRevivesACredential(t *testing.T) {
 	ended := issueCredential(*fourthDirectory, "ended")
 	recoverFromOneDisk(*fourthDirectory)
 	valid := []string{issueCredential(*fourthDirectory, "previous")}
-	for _, gateway := range gateways {
-		n.upgradeNodes(gateway)
-		valid = append(valid, issueCredential(*currentDirectory, "after-"+gateway.Name))
-		for _, path := range valid {
-			require.NoError(t, enrollTrader(path))
-		}
-		require.ErrorContains(t, enrollTrader(ended), "issue a new one")
+	n.upgradeNodes(n.GetNodes()...)
+	valid = append(valid, issueCredential(*currentDirectory, "upgraded"))
+	for _, path := range valid {
+		require.NoError(t, enrollTrader(path))
 	}
+	require.ErrorContains(t, enrollTrader(ended), "issue a new one")
 
 	n.waitForActivation(network.RoleGateway)
 	recoverFromOneDisk(*currentDirectory)

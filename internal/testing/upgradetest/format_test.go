@@ -12,7 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// The registry cannot see the version of a gateway that is down, but its market keeps the previous format.
+// The registry cannot see the version of a gateway that is down, but its market keeps format 4.
 func TestConsumersAndAuctionsWaitForEveryGateway(t *testing.T) {
 	n := startNetwork(t, *fourthDirectory, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 3, Period: 250 * time.Millisecond})
 	gateways := n.GetNodes(network.RoleGateway)
@@ -20,9 +20,8 @@ func TestConsumersAndAuctionsWaitForEveryGateway(t *testing.T) {
 		_, err := n.runClient(filepath.Join(*currentDirectory, "tuvalo"), "", append(arguments, "--key", n.Join(devnet.ExchangeKeyFileName))...)
 		return err
 	}
-	n.upgradeNodes(n.GetNodes(network.RoleRegistry)[0], n.GetNodes(network.RoleKeyper)[0])
-	n.upgradeNodes(gateways[0])
-	n.upgradeNodes(gateways[1])
+	gateways[2].Stop()
+	n.upgradeNodes(n.listRunningNodes()...)
 	// Each call starts at a random gateway.
 	for range 8 {
 		err := runExchange("consumer", "add", "matching")
@@ -30,7 +29,6 @@ func TestConsumersAndAuctionsWaitForEveryGateway(t *testing.T) {
 		require.ErrorContains(t, err, "once every gateway of the market is upgraded")
 	}
 
-	gateways[2].Stop()
 	n.waitForActivation(network.RoleRegistry)
 	create := []string{"auction", "create", "bridge", "--close", "+1000"}
 	err := runExchange(append(create, "--timeout", "10s")...)

@@ -30,7 +30,6 @@ import (
 
 var (
 	previousDirectory = flag.String("previous-directory", "", "absolute directory of the previous version's tuvalo and tuvalo-bench")
-	fourthDirectory   = flag.String("fourth-directory", "", "absolute directory of the fourth version's tuvalo and tuvalo-bench, which have no auctions")
 	currentDirectory  = flag.String("current-directory", "", "absolute directory of this version's tuvalo and tuvalo-bench")
 	outputDirectory   = flag.String("output-directory", "", "keep the devnet and the load's report in this directory")
 )

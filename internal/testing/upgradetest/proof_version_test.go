@@ -25,16 +25,17 @@ func TestProofVersion2WaitsForEveryUpgrade(t *testing.T) {
 	keyper, gateway := n.GetNodes(network.RoleKeyper)[0], n.GetNodes(network.RoleGateway)[0]
 	n.submitBid(4)
 	oldProofs := n.exportProofs(*fourthDirectory)
+	gateway.Stop()
 	n.upgradeNodes(n.GetNodes(network.RoleRegistry)[0], keyper)
 	n.waitForActivation(network.RoleRegistry)
-	n.submitBid(4) // The gateway has connected to the upgraded registry node.
+	n.oldDirectory = *previousDirectory
 
 	keys, err := keystore.Load(keyper.Config.KeyDirectory)
 	require.NoError(t, err)
 	roster, err := descriptor.DeriveProofVersion(n.client.GetChain(), network.BatchedProofVersion)
 	require.NoError(t, err)
 	_, err = n.client.ApproveRoster(n.ctx, keys.Identity, roster)
-	require.ErrorContains(t, err, gateway.Name+" runs an older version")
+	require.ErrorContains(t, err, "needs every gateway upgraded")
 
 	n.upgradeNodes(gateway)
 	n.waitForActivation(network.RoleGateway)

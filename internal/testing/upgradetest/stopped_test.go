@@ -19,7 +19,10 @@ import (
 var olderDirectories = map[int]*string{
 	2: flag.String("second-directory", "", "absolute directory of the second version's tuvalo and tuvalo-bench"),
 	3: flag.String("third-directory", "", "absolute directory of the third version's tuvalo and tuvalo-bench"),
+	4: fourthDirectory,
 }
+
+var fourthDirectory = flag.String("fourth-directory", "", "absolute directory of the fourth version's tuvalo and tuvalo-bench, which have no auctions")
 
 func TestOlderNetworkUpgradesWhileStopped(t *testing.T) {
 	t.Parallel()

@@ -26,12 +26,7 @@ const historyDuration = 50 * time.Second
 
 // The steps are those of "To upgrade" in CHANGELOG.md.
 func TestRollingUpgrade(t *testing.T) {
-	t.Parallel()
-	t.Run("previous version", func(t *testing.T) { runRollingUpgrade(t, *previousDirectory) })
-	t.Run("fourth version", func(t *testing.T) { runRollingUpgrade(t, *fourthDirectory) })
-}
-
-func runRollingUpgrade(t *testing.T, oldDirectory string) {
+	oldDirectory := *previousDirectory
 	options := devnet.Options{
 		KeyperCount: 5, Threshold: 3, RegistryCount: 3, GatewayCount: 3, NonVotingGatewayCount: 1,
 		Period: 250 * time.Millisecond, EpochDuration: 5 * time.Second,

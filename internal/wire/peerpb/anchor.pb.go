@@ -27,8 +27,6 @@ type CountersignatureRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256 rounds of the caller's market.
 	Rounds []uint64 `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
-	// A node of wire level 4 sends copies only if this is set.
-	IncludeCopies bool `protobuf:"varint,2,opt,name=include_copies,json=includeCopies,proto3" json:"include_copies,omitempty"`
 	// For those of `rounds` whose close the caller has seen: how long before its trigger time each closed at the earliest.
 	CloseLeadsMs  map[uint64]uint32 `protobuf:"bytes,3,rep,name=close_leads_ms,json=closeLeadsMs,proto3" json:"close_leads_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -72,13 +70,6 @@ func (x *CountersignatureRequest) GetRounds() []uint64 {
 	return nil
 }
 
-func (x *CountersignatureRequest) GetIncludeCopies() bool {
-	if x != nil {
-		return x.IncludeCopies
-	}
-	return false
-}
-
 func (x *CountersignatureRequest) GetCloseLeadsMs() map[uint64]uint32 {
 	if x != nil {
 		return x.CloseLeadsMs
@@ -89,10 +80,8 @@ func (x *CountersignatureRequest) GetCloseLeadsMs() map[uint64]uint32 {
 // The response to a CountersignatureRequest, and a registry node's file.
 type Countersignatures struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The own countersignatures of a node of wire level 4, which keeps its copies for a shorter time.
+	// In a file: a gateway's anchors, or in data format 4 a registry node's own countersignatures.
 	Countersignatures [][]byte `protobuf:"bytes,1,rep,name=countersignatures,proto3" json:"countersignatures,omitempty"`
-	// A gateway of wire level 4 takes the node for a non-signer of each round from this one on that `countersignatures` lacks.
-	FirstKnownRound uint64 `protobuf:"varint,2,opt,name=first_known_round,json=firstKnownRound,proto3" json:"first_known_round,omitempty"`
 	// Countersignatures of any registry node, each after its signer's identity.
 	Copies [][]byte `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	// In a response. Each has the encoding of a denial message.
@@ -138,13 +127,6 @@ func (x *Countersignatures) GetCountersignatures() [][]byte {
 		return x.Countersignatures
 	}
 	return nil
-}
-
-func (x *Countersignatures) GetFirstKnownRound() uint64 {
-	if x != nil {
-		return x.FirstKnownRound
-	}
-	return 0
 }
 
 func (x *Countersignatures) GetCopies() [][]byte {
@@ -332,20 +314,18 @@ var File_tuvalo_peer_v1_anchor_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_anchor_proto_rawDesc = "" +
 	"\n" +
-	"\x1btuvalo/peer/v1/anchor.proto\x12\x0etuvalo.peer.v1\"\xfa\x01\n" +
+	"\x1btuvalo/peer/v1/anchor.proto\x12\x0etuvalo.peer.v1\"\xd9\x01\n" +
 	"\x17CountersignatureRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12%\n" +
-	"\x0einclude_copies\x18\x02 \x01(\bR\rincludeCopies\x12_\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12_\n" +
 	"\x0eclose_leads_ms\x18\x03 \x03(\v29.tuvalo.peer.v1.CountersignatureRequest.CloseLeadsMsEntryR\fcloseLeadsMs\x1a?\n" +
 	"\x11CloseLeadsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\x9e\x01\n" +
 	"\x11Countersignatures\x12,\n" +
-	"\x11countersignatures\x18\x01 \x03(\fR\x11countersignatures\x12*\n" +
-	"\x11first_known_round\x18\x02 \x01(\x04R\x0ffirstKnownRound\x12\x16\n" +
+	"\x11countersignatures\x18\x01 \x03(\fR\x11countersignatures\x12\x16\n" +
 	"\x06copies\x18\x03 \x03(\fR\x06copies\x12\x18\n" +
 	"\adenials\x18\x04 \x03(\fR\adenials\x12#\n" +
-	"\rdenied_rounds\x18\x05 \x03(\x04R\fdeniedRounds\"E\n" +
+	"\rdenied_rounds\x18\x05 \x03(\x04R\fdeniedRoundsJ\x04\b\x02\x10\x03\"E\n" +
 	"\x0eInquiryRequest\x12\x1b\n" +
 	"\tmarket_id\x18\x01 \x01(\fR\bmarketId\x12\x16\n" +
 	"\x06rounds\x18\x02 \x03(\x04R\x06rounds\"J\n" +

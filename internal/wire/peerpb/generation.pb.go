@@ -865,7 +865,7 @@ func (x *Revocations) GetRevocations() []*Revocation {
 	return nil
 }
 
-// A registry node's file, which the other registry nodes pull. Nodes of wire level 4 leave a copy with the keypers.
+// A registry node's file, which the other registry nodes pull. Nodes of data format 4 have left a copy with the keypers.
 type GenerationTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The keys are market IDs in hexadecimal.
@@ -947,7 +947,7 @@ func (x *GenerationTable) GetReservations() map[string]*GenerationResponse {
 	return nil
 }
 
-// The file of a keyper of wire level 4.
+// The file of a keyper of data format 4.
 type GenerationCopies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each registry node's and gateway's last encoded GenerationTable. The keys are identities in hexadecimal.

@@ -36,7 +36,7 @@ type ScheduleHead struct {
 	NeedsRelay bool `protobuf:"varint,5,opt,name=needs_relay,json=needsRelay,proto3" json:"needs_relay,omitempty"`
 	// Set by registry nodes only.
 	Dkg *v1.DkgStatus `protobuf:"bytes,6,opt,name=dkg,proto3" json:"dkg,omitempty"`
-	// The hashes of that roster and of the last of those assignments, whose roster version is normalized for wire level 4.
+	// The hashes of that roster and of the last of those assignments, whose roster version is normalized.
 	RosterHash     []byte `protobuf:"bytes,7,opt,name=roster_hash,json=rosterHash,proto3" json:"roster_hash,omitempty"`
 	AssignmentHash []byte `protobuf:"bytes,8,opt,name=assignment_hash,json=assignmentHash,proto3" json:"assignment_hash,omitempty"`
 	// The signed digest of that assignment, from wire level 5 on.

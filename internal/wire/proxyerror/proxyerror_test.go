@@ -35,8 +35,6 @@ func TestOnlyANodesErrorPassesTheFilter(t *testing.T) {
 		Name, Body string
 		IsFromNode bool `json:"from_node"`
 		responseHead
-		// Probe answers GetStatus. The default is an unmarked success.
-		Probe responseHead
 	}
 	data, err := os.ReadFile("../../../testdata/vectors/proxy_errors.json")
 	require.NoError(t, err)
@@ -44,10 +42,7 @@ func TestOnlyANodesErrorPassesTheFilter(t *testing.T) {
 	for _, test := range cases {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://gateway.test/prefix/tuvalo.v1.RoundService/GetRound", nil)
 		require.NoError(t, err)
-		response, err := Client{mockClient(func(sent *http.Request) *http.Response {
-			if sent.URL.Path == "/prefix/tuvalo.v1.NodeService/GetStatus" {
-				return test.Probe.newResponse("")
-			}
+		response, err := Client{mockClient(func(*http.Request) *http.Response {
 			return test.newResponse(test.Body)
 		})}.Do(request)
 		if !test.IsFromNode {

@@ -68,9 +68,7 @@ export class UnknownRosterError extends VerificationError {}
 /** An HTTP error that no node has written, such as a proxy's. */
 export class HttpStatusError extends Error {
   constructor(readonly status: number) {
-    // A gateway of wire level 4 answers an unknown procedure as a proxy would.
-    const advice = status === 404 ? "; the gateways may need an upgrade for this call" : "";
-    super(`HTTP ${status} without the header Tuvalo-Node, probably from a proxy${advice}`);
+    super(`HTTP ${status} without the header Tuvalo-Node, probably from a proxy`);
   }
 }
 

@@ -13,7 +13,7 @@ import { BidService, ProofService } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Member } from "./generated/tuvalo/v1/network_pb.js";
 import { NodeService, RoundService, ScheduleService } from "./generated/tuvalo/v1/node_pb.js";
 import { PollScheduler } from "./polls.js";
-import { filterResponse, isNodeUnmarked } from "./proxy-errors.js";
+import { filterResponse } from "./proxy-errors.js";
 import type { Role } from "./roster.js";
 
 /** How long all asked nodes may be silent before another one is asked too. */
@@ -146,10 +146,9 @@ export class NodePool {
     this.#fetch = async (input, init, beforeUpload) => {
       // A node must not be able to send a request elsewhere. With "error", Node's own fetch ignores the abort of a response after a garbage collection.
       const options: RequestInit = { ...init, redirect: "manual" };
-      const confirmUnmarked = () => isNodeUnmarked(customFetch ?? defaultFetch, String(input), options);
-      if (!customFetch) return filterResponse(await defaultFetch(input, options, beforeUpload), confirmUnmarked);
+      if (!customFetch) return filterResponse(await defaultFetch(input, options, beforeUpload));
       beforeUpload?.();
-      return filterResponse(await customFetch(input, options), confirmUnmarked);
+      return filterResponse(await customFetch(input, options));
     };
   }
 

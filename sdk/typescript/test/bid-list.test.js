@@ -30,15 +30,5 @@ test("a follower warns while no gateway returns its page", async (context) => {
   context.mock.method(console, "warn", (message) => controller.abort(new Error(message)));
   const client = new Client(readVectors("genesis"), { fetch: async () => new Response("404 page not found", { status: 404 }) });
   const trader = await TraderKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
-  await assert.rejects(client.listBids(trader, 1, { ...options, follow: true, signal: controller.signal }).next(), /still waiting.*may need an upgrade/);
-});
-
-test("every call that gateways of wire level 4 lack names the upgrade", async () => {
-  const client = new Client(readVectors("genesis"), { fetch: async () => new Response("404 page not found", { status: 404 }) });
-  let message = "";
-  // The call repeats until its timeout, which on a slow machine can precede the first answer.
-  for (let timeoutMs = 50; !message.includes("404") && timeoutMs < 60_000; timeoutMs *= 2) {
-    message = await client.getAuction("bridge", { timeoutMs }).catch((error) => error.message);
-  }
-  assert.match(message, /may need an upgrade/);
+  await assert.rejects(client.listBids(trader, 1, { ...options, follow: true, signal: controller.signal }).next(), /still waiting.*probably from a proxy/);
 });

@@ -7,13 +7,13 @@ import { readVectors } from "./support/vectors.js";
 
 const successPages = ["text/html", "application/json"].map((type) => ({ name: `an empty ${type} page with the status 200`, status: 200, headers: { "Content-Type": type }, body: "" }));
 
-for (const { name, from_node: isFromNode, status, headers, body, probe } of [...readVectors("proxy_errors"), ...successPages]) {
+for (const { name, from_node: isFromNode, status, headers, body } of [...readVectors("proxy_errors"), ...successPages]) {
   test(`${name} ${isFromNode ? "ends a call" : "is retried"}`, async () => {
     let requestCount = 0;
     const nodes = createPool("http://127.0.0.1", async (url) =>
       url.endsWith("/GetRound") && ++requestCount === 1
         ? new Response(body, { status, headers: { "Content-Type": "application/json", ...headers } })
-        : new Response("", { headers: { "Content-Type": "application/proto" }, ...(url.endsWith("/GetStatus") && probe) }));
+        : new Response("", { headers: { "Content-Type": "application/proto" } }));
     const call = new Scope().setTimeout(60_000).run((scope) => nodes.call(scope, { roles: ["gateways"] }, (gateway, signal) => gateway.rounds.getRound({}, { signal })));
     const [{ status: outcome }] = await Promise.allSettled([call]);
     assert.deepEqual([outcome, requestCount], isFromNode ? ["rejected", 1] : ["fulfilled", 2]);

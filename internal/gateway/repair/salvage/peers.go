@@ -7,36 +7,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// isOfHistory reports whether the copy serves only the records of archive's history.
-func isOfHistory(c segment.Copy, archive *segment.DamagedArchive) bool {
-	id, fork := archive.ID, archive.View.Fork
-	// A gateway either applies its own divergence, or must have verified the segment by its running hash.
-	return c.Inventory.ForkID == fork.ID && (!c.HasNoDivergence || fork.ID == 0 || c.Inventory.HasVerified(fork, id, archive.Extent))
-}
-
-// checkOutdatedPeers fails if a peer of archive's generation has a record within gaps that is excluded only because of the peer's version.
-// That record may well be the current history's only copy.
-func checkOutdatedPeers(ctx context.Context, archive *segment.DamagedArchive, peers []segment.Copy, gaps []gap) error {
-	id, fork := archive.ID, archive.View.Fork
-	for _, peer := range peers {
-		if peer.Inventory.ForkID != fork.ID || isOfHistory(peer, archive) {
-			continue
-		}
-		for _, lost := range gaps {
-			if data, err := segment.ReadRawRange(ctx, peer.ReadStrictly, id, lost.offset, lost.size); err != nil {
-				return err
-			} else if segment.HasOriginalRecord(id, lost.offset, data) {
-				return ErrOutdatedPeer
-			}
-		}
-	}
-	return nil
-}
-
 // limitToHistory makes the copy's archive segment end where it may start to differ from the history of archive.
 func limitToHistory(ctx context.Context, c segment.Copy, archive *segment.DamagedArchive) (segment.Copy, error) {
 	id, fork := archive.ID, archive.View.Fork
-	if isOfHistory(c, archive) {
+	// A gateway of the same generation serves only the records of that history.
+	if c.Inventory.ForkID == fork.ID {
 		return c, nil
 	}
 	var commonThrough network.Round

@@ -27,16 +27,13 @@ var ErrNotSalvaged = errors.New("segment not salvaged")
 // ErrUnverifiable marks intact archive records that may be of a superseded history, and that no running hash can verify.
 var ErrUnverifiable = errors.New("this gateway has not verified some records since the last recovery, and no other gateway can")
 
-// ErrOutdatedPeer marks such records at a Copy that HasNoDivergence.
-var ErrOutdatedPeer = errors.New("only a gateway of the previous version has some records, and it may have kept them from before a recovery")
-
 // Input is what a salvage may use and give up.
 type Input struct {
 	// Peers holds the other gateways, of any generation.
 	Peers []segment.Copy
 	// LoggedRecords holds the records of log entries that a peer has not applied.
 	LoggedRecords []segment.LoggedRecord
-	// AcceptsLoss is an operator's consent to give up records that would fail the salvage with ErrUnreadable, ErrUnverifiable or ErrOutdatedPeer.
+	// AcceptsLoss is an operator's consent to give up records that would fail the salvage with ErrUnreadable or ErrUnverifiable.
 	AcceptsLoss bool
 	Log         *slog.Logger
 }
@@ -82,13 +79,8 @@ func RestoreArchive(ctx context.Context, store *segment.Store, id segment.ID, in
 		}
 	}
 	gaps, intactCount := findGaps(id, data, archive.View.SettledThrough)
-	if len(gaps) > 0 && !input.AcceptsLoss {
-		if archive.HasUnverifiedRecords {
-			return ErrUnverifiable
-		}
-		if err := checkOutdatedPeers(ctx, archive, input.Peers, gaps); err != nil {
-			return err
-		}
+	if len(gaps) > 0 && !input.AcceptsLoss && archive.HasUnverifiedRecords {
+		return ErrUnverifiable
 	}
 	var rounds roundset.Set
 	for i := range gaps {

@@ -129,7 +129,7 @@ export type SubmitBidsResponse = Message<"tuvalo.v1.SubmitBidsResponse"> & {
   incompleteRounds: bigint[];
 
   /**
-   * The request's positions were enforced. They are ignored until all gateways of the market support them.
+   * The request's positions were enforced.
    *
    * @generated from field: bool is_ordered = 100;
    */
