@@ -32,7 +32,7 @@ type anchorAnswer struct {
 
 func (c *checker) listAnchorAnswers() (answers []anchorAnswer) {
 	for _, opening := range c.Openings {
-		answers = append(answers, anchorAnswer{"the exchange", opening.Release.Round, opening.ReceivedAt, opening.AnchorStatus, opening.Anchor, opening.Denials})
+		answers = append(answers, anchorAnswer{"the exchange", opening.Release.Round, opening.getBidsTime(), opening.AnchorStatus, opening.Anchor, opening.Denials})
 	}
 	for _, served := range c.Proofs {
 		answers = append(answers, anchorAnswer{served.Node, served.Release.Round, served.ReceivedAt, served.AnchorStatus, served.Anchor, served.Denials})

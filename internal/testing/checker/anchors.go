@@ -51,7 +51,7 @@ func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet, servedA
 	}
 	for round, set := range sets {
 		for _, opening := range c.openings[round] {
-			opened, isExcused := opening.Bids, c.markedOpenings[opening] && c.countRecoveries(servedAt[round]) < c.countRecoveries(opening.ReceivedAt)
+			opened, isExcused := opening.Bids, c.markedOpenings[opening] && c.countRecoveries(servedAt[round]) < c.countRecoveries(opening.getBidsTime())
 			if isExcused {
 				continue
 			}

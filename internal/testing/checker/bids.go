@@ -54,7 +54,7 @@ func (c *checker) checkOpenings() {
 			}
 			expected = round + 1
 		}
-		first := c.findOpening(round, opening.ReceivedAt)
+		first := c.findOpening(round, opening.getBidsTime())
 		if earlier := c.openings[round]; first == nil && len(earlier) > 0 && !c.markedOpenings[opening] {
 			first = earlier[0]
 		}
@@ -97,7 +97,7 @@ func (c *checker) checkOpening(round network.Round, opening *Opening, sent []*Bi
 		delete(pending, key)
 	}
 	for _, bid := range pending {
-		if bid.Outcome == OutcomeAcknowledged && (!c.markedOpenings[opening] || !c.mayHaveLostBid(bid, opening.ReceivedAt)) {
+		if bid.Outcome == OutcomeAcknowledged && (!c.markedOpenings[opening] || !c.mayHaveLostBid(bid, opening.getBidsTime())) {
 			c.report("lost_bid", "acknowledged bid %x is not in round %d", bid.ID, round)
 		}
 	}

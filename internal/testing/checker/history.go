@@ -32,6 +32,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -251,6 +252,9 @@ type Opening struct {
 	// Root is checked only if it is marked as incomplete.
 	Root *proof.BidRoot
 }
+
+// getBidsTime returns when the client had the bids, which tells their generation. A recovery can come between that and the release.
+func (o *Opening) getBidsTime() Instant { return cmp.Or(o.PlaintextAt, o.ReceivedAt) }
 
 // OpenedBid is one bid of an opening.
 type OpenedBid struct {

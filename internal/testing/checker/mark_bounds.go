@@ -91,7 +91,7 @@ func (c *checker) findSurvivorClose(recovery Recovery) (closed network.Round) {
 		}
 	}
 	for _, opening := range c.Openings {
-		addClose(opening.Node, opening.Release.Round, opening.ReceivedAt)
+		addClose(opening.Node, opening.Release.Round, opening.getBidsTime())
 	}
 	for _, followUp := range c.FollowUps {
 		addClose(followUp.Node, followUp.ClosedRound, followUp.AnsweredAt)

@@ -63,7 +63,7 @@ func (c *checker) collectMarks() {
 	for index := range c.Openings {
 		opening := &c.Openings[index]
 		round := opening.Release.Round
-		if !addMark("an opening", round, opening.Root, opening.ReceivedAt) {
+		if !addMark("an opening", round, opening.Root, opening.getBidsTime()) {
 			continue
 		}
 		if set := computeBidSet(round, opening.Bids); set.Root != opening.Root.Root || set.BidCount != opening.Root.BidCount {
@@ -103,7 +103,7 @@ func (c *checker) mayHaveChanged(round network.Round, earlier, later Instant) bo
 // findOpening returns an opening of round that an answer at instant must agree with, or nil.
 func (c *checker) findOpening(round network.Round, instant Instant) *Opening {
 	for _, opening := range c.openings[round] {
-		if !c.mayHaveChanged(round, opening.ReceivedAt, instant) {
+		if !c.mayHaveChanged(round, opening.getBidsTime(), instant) {
 			return opening
 		}
 	}

@@ -185,3 +185,12 @@ func TestOnlyTheDefaultMarketsRecoveryChangesAProof(t *testing.T) {
 	named.Recoveries = recovered.Recoveries
 	require.Equal(t, []string{"proof_changed"}, listChecks(createHistory(fixture), named))
 }
+
+func TestOpeningBelongsToTheGenerationOfItsPlaintext(t *testing.T) {
+	h := createRecoveryHistory(networktest.New(t, networktest.Options{Registries: 5}))
+	recovery := h.Recoveries[0]
+	h.Openings[1].PlaintextAt, h.Openings[1].ReceivedAt = recovery.LostAt, recovery.StartedAt+1
+	require.Empty(t, listChecks(h))
+	h.Openings[1].PlaintextAt = recovery.StartedAt
+	require.Contains(t, listChecks(h), "opening_changed")
+}
