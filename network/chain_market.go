@@ -63,7 +63,8 @@ func (c *Chain) FindGatewayMarket(identity Identity) (marketID Hash, found bool)
 // SelectMarket returns a view of the chain for one market: whatever is verified against the view, or against its
 // extensions, must belong to that market. market is a name, a market ID in hex, or empty for the default market.
 //
-// A name means the newest market that has had it. The market may still be unknown to the chain; see CheckMarket.
+// A name means the newest market of this chain that has had it, so select by name only from current rosters.
+// The market may still be unknown to the chain; see CheckMarket.
 func (c *Chain) SelectMarket(market string) *Chain {
 	view := *c
 	view.selector, view.selected, view.MarketID = market, nil, Hash{}

@@ -75,7 +75,7 @@ func resolveGeneration(command *cobra.Command, chain *network.Chain) (_ *network
 		generation = &number
 	}
 	market, _ := command.Flags().GetString("market")
-	hasMarketID := chain.IsDefaultMarket() || new(network.Hash).UnmarshalText([]byte(market)) == nil
+	hasMarketID := isMarketFixed(command, chain)
 	if hasMarketID && generation != nil {
 		return chain, generation, nil
 	}

@@ -23,7 +23,7 @@ func addVerifierFlags(command *cobra.Command) (loadChain func() (*network.Chain,
 			return nil, err
 		case *rosterPath != "":
 			return descriptor.ExtendChainFromFile(chain, *rosterPath)
-		case chain.MarketID != network.Hash{}:
+		case isMarketFixed(command, chain):
 			return chain, nil
 		}
 		current, err := fetchCurrentChain(command, chain.Genesis)
@@ -33,6 +33,12 @@ func addVerifierFlags(command *cobra.Command) (loadChain func() (*network.Chain,
 		current = current.SelectMarket(chain.GetMarketName())
 		return chain.SelectMarketID(current.MarketID), current.CheckMarket()
 	}
+}
+
+// isMarketFixed reports whether --market, which has selected the market of chain, can never mean another. Any name can, also one of the network file.
+func isMarketFixed(command *cobra.Command, chain *network.Chain) bool {
+	market, _ := command.Flags().GetString("market")
+	return chain.IsDefaultMarket() || new(network.Hash).UnmarshalText([]byte(market)) == nil
 }
 
 func fetchCurrentChain(command *cobra.Command, genesis *network.Genesis) (*network.Chain, error) {
