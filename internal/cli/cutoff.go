@@ -37,7 +37,8 @@ func newCutoffSetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "set MARGIN", Short: "Set the cutoff margin, from 0 to 1m", Args: cobra.ExactArgs(1),
 		Long: "A round's bids are anchored within the margin, which should exceed two round trips between the gateways' regions.\n" +
-			"0 turns anchors off. The change applies from the next round, so announce a longer margin to traders first.",
+			"0 turns anchors off. The change applies from the next round, so announce a longer margin to traders first.\n" +
+			"It needs the root key. No credential may set the margin.",
 		Example: "  tuvalo cutoff set 200ms --network network.json --key exchange.key",
 	}
 	return attachExchange(command, func(s *session, exchange *client.Exchange, arguments []string) error {

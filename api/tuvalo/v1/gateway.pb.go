@@ -3136,7 +3136,7 @@ func (x *ListTradersResponse) GetTraders() []*Trader {
 
 type SetCutoffMarginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 1,000. 0 turns anchors off.
+	// At most 60,000, and above 1,000 at most the epoch duration. 0 turns anchors off.
 	MarginMs uint32 `protobuf:"varint,1,opt,name=margin_ms,json=marginMs,proto3" json:"margin_ms,omitempty"`
 	// The current revision plus 1. With any other value the call only reads the
 	// setting, so a delayed request cannot undo a later one.

@@ -1,6 +1,9 @@
 import type { SealedBid } from "./sealed.js";
 
-/** Why a request was refused. Only `not_enrolled`, `unscheduled`, `rate_limited`, `unknown_auction` and `auction_halted` can change with time. */
+/**
+ * Why a request was refused. Only `malformed`, `oversized`, `bad_signature`, `wrong_epoch`, `too_late`, `id_conflict` and `round_full`
+ * also hold for every other copy of the bid.
+ */
 export type RefusalReason =
   | "malformed"
   | "oversized"

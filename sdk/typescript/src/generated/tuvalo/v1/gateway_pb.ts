@@ -1542,7 +1542,7 @@ export const ListTradersResponseSchema: GenMessage<ListTradersResponse> = /*@__P
  */
 export type SetCutoffMarginRequest = Message<"tuvalo.v1.SetCutoffMarginRequest"> & {
   /**
-   * At most 1,000. 0 turns anchors off.
+   * At most 60,000, and above 1,000 at most the epoch duration. 0 turns anchors off.
    *
    * @generated from field: uint32 margin_ms = 1;
    */
