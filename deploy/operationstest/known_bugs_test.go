@@ -133,22 +133,6 @@ func TestKnownBugArchiverRunsWithTheKeyperMinimumLifted(t *testing.T) {
 	d.runCommand("%s --network network.json", archive)
 }
 
-func TestKnownBugGatewaysRecoverWithTheKeyperMinimumLifted(t *testing.T) {
-	selectKnownBug(t)
-	d, nodes := startDevnet(t, 1, 1)
-	keypers, gateway := nodes[network.RoleKeyper], nodes[network.RoleGateway][0]
-	d.submitBid("lost")
-	stopNodes(keypers[:2]...)
-	devnettest.SetKeyperMinimum(t, d.supervisor, "lift")
-	d.wipeNodes(gateway)
-	d.startNodes(gateway)
-	d.waitForStatus(`needs_recovery .* the gateway group was founded before`)
-
-	_, err := d.tryCommand("", "admin recover --ignore-unreachable --discard-lost-rounds --admin "+gateway.AdminURL)
-	expectError(t, "a recovery needs a threshold of the keypers although the minimum is lifted", err)
-	require.ErrorContains(t, err, "2 keypers supplied their copy of the schedule")
-}
-
 // Only the removed keyper had a share of the earlier auction's key, so its release cannot be computed again.
 func TestKnownBugAuctionOpensAfterTheReleaseOfAnEarlierOneIsLost(t *testing.T) {
 	selectKnownBug(t)

@@ -136,11 +136,15 @@ func (r *Rebuilder) getProofLimits(now time.Time) bidlog.ProofLimits {
 	return bidlog.ProofLimits{LastRound: max(latest.GetRound(), r.Follower.GetChain().Genesis.GetDueRound(now)), LastLock: lastLock}
 }
 
-// fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.
-func (r *Rebuilder) fetchScheduledRange(ctx context.Context) (roundset.Range, error) {
+// fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways, unless its operators have lifted the minimum.
+func (r *Rebuilder) fetchScheduledRange(ctx context.Context) (_ roundset.Range, err error) {
 	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
 	defer cancel()
-	_, err := r.Follower.FetchFromAll(ctx)
+	if r.Witness.IsMinimumLifted() {
+		err = r.Follower.FetchWithoutKeypers(ctx)
+	} else {
+		_, err = r.Follower.FetchFromAll(ctx)
+	}
 	first, last := r.Follower.GetScheduledRange()
 	return roundset.Range{First: first, Last: last}, err
 }

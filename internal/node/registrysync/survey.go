@@ -37,6 +37,22 @@ func (f *Follower) FetchFromAll(ctx context.Context) (silentNames []string, err 
 	return f.checkAnswers(answers)
 }
 
+// FetchWithoutKeypers is FetchFromAll for a lifted keyper minimum. It needs the copies of a registry majority, which need not be current.
+func (f *Follower) FetchWithoutKeypers(ctx context.Context) error {
+	answers := survey{}
+	f.extendSurvey(ctx, answers)
+	roster, answerCount := f.GetChain().GetLatestRoster(), 0
+	for _, member := range roster.Registries {
+		if answers[member.Identity] != nil {
+			answerCount++
+		}
+	}
+	if answerCount < roster.GetRegistryMajority() {
+		return fmt.Errorf("%d registry nodes supplied their copy of the schedule, expected at least %d", answerCount, roster.GetRegistryMajority())
+	}
+	return nil
+}
+
 // FetchFromCurrentMajority imports the copies of a majority of current registry nodes, of which this node may be one.
 // That majority shares a node with the majority of each confirmation.
 func (f *Follower) FetchFromCurrentMajority(ctx context.Context) error {

@@ -88,8 +88,11 @@ func (s *Server) serveReport(ctx context.Context, from caller, request *peerpb.G
 	reserved = marketReservations{uniteRounds(reserved.rounds, rounds), reserved.isComplete || request.GetHasAllReservations()}
 	s.reservations[from.market] = reserved
 	// The flag is read first, because it vouches for the record.
-	result := &response{
-		IsCatchingUp: !s.isCaughtUp(), Record: s.mergeRecord(from.market, request.GetRecord()), HasAllReservations: reserved.isComplete,
+	result := &response{StartToken: s.getStartToken(from.market), HasAllReservations: reserved.isComplete}
+	result.IsCatchingUp = !s.hasMergedPeers() || result.GetStartToken() != 0
+	result.Record = s.mergeRecord(from.market, request.GetRecord())
+	if slices.Contains(request.GetVouchedStartTokens(), s.startToken) && getGeneration(result.GetRecord()) == generation {
+		s.vouchedMarkets[from.market] = true
 	}
 	changeCount := s.table.GetChangeCount()
 	s.mutex.Unlock()

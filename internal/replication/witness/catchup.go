@@ -22,6 +22,7 @@ import (
 //     its disk, so a node that has merely restarted needs no peer, and any running majority can answer.
 //     An unreadable file counts as lost only once a complete peer of every majority has been merged.
 //   - It has the keypers' records (keyper_read.go), because its disk may be restored from a backup.
+//     For a starting gateway, its market's leader can supply that record instead (vouching.go).
 
 const (
 	// pullInterval bounds how long a connected node lacks a write that a majority has without it.

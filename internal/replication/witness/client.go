@@ -67,6 +67,7 @@ type Client struct {
 	// hasKeyperConfirmation is set if the keypers have confirmed the record since the last check of runKeyperReports.
 	hasKeyperConfirmation atomic.Bool
 	notices               noticeTable
+	startTokens           chan uint64
 	// noticedRound is the closed round of the last confirmation that this gateway has shared.
 	noticedRound atomic.Uint64
 	// gathered passes from GatherRevocations to CommitClaim, which only one recovery at a time may call.
@@ -88,7 +89,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	c := &Client{
 		runtime: runtime, follower: follower, group: group, log: log,
 		reserver: newReserver(runtime.Chain.Genesis.GetPeriod()), fullReportDue: make(chan struct{}, 1),
-		confirmationDue: make(chan struct{}, 1), keyperPacer: newKeyperPacer(group.IsLeader),
+		confirmationDue: make(chan struct{}, 1), keyperPacer: newKeyperPacer(group.IsLeader), startTokens: make(chan uint64, maxStartTokenCount),
 	}
 	c.keypers = quorum.NewClient(runtime, follower)
 	c.keyperRevocations = newKeyperRevocations(c.keypers, runtime.MarketID)
@@ -131,6 +132,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		return nil
 	})
 	runtime.Go("full generation reports", c.runFullReports)
+	runtime.Go("vouching", c.runVouching)
 	runtime.Go("commit confirmations", c.runConfirmations)
 	leaderChanges := group.Subscribe()
 	runtime.Go("leader confirmations", func(ctx context.Context) error { return c.runLeaderConfirmations(ctx, leaderChanges) })
@@ -239,6 +241,7 @@ func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull boo
 			c.reserver.confirmRounds(requested)
 		}
 		if answer.GetIsCatchingUp() {
+			c.requestVouching(answer.GetStartToken())
 			continue
 		}
 		isFenceKept = isFenceKept && answer.GetRecord().GetFenceTerm() >= fenceTerm

@@ -191,16 +191,21 @@ func (c *Client) runMembershipConfirmations(ctx context.Context, requests <-chan
 			return nil
 		case <-requests:
 		}
-		var applied replication.Checkpoint
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err := c.Confirm(callContext, func() (_ Decision, err error) {
-			if applied, err = c.group.GetCheckpoint(callContext); err == nil {
-				c.learnRecord(newRecord(applied))
-			}
-			return Decision{NeedsConfirmation: true}, err
-		})
-		if cancel(); err == nil {
+		if applied, err := c.confirmCheckpoint(ctx); err == nil {
 			c.group.SetConfirmedMembership(applied)
 		}
 	}
+}
+
+// confirmCheckpoint confirms and returns the replica's checkpoint, with its membership.
+func (c *Client) confirmCheckpoint(ctx context.Context) (applied replication.Checkpoint, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err = c.Confirm(ctx, func() (_ Decision, err error) {
+		if applied, err = c.group.GetCheckpoint(ctx); err == nil {
+			c.learnRecord(newRecord(applied))
+		}
+		return Decision{NeedsConfirmation: true}, err
+	})
+	return applied, err
 }

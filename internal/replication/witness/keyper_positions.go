@@ -197,3 +197,6 @@ func (c *Client) AnnounceCloseToKeypers(ctx context.Context, position Position) 
 
 // CheckKeypers fails at once if too few keypers are reachable for Confirm.
 func (c *Client) CheckKeypers() error { return c.keypers.CheckMinimum() }
+
+// IsMinimumLifted reports whether a registry majority has last said that the keyper minimum is lifted.
+func (c *Client) IsMinimumLifted() bool { return c.keypers.IsLifted() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -40,6 +41,8 @@ type Server struct {
 	vouchingPeers sync.Map
 	// hasReadKeypers is set once table has what the keypers held at this node's start.
 	hasReadKeypers atomic.Bool
+	// startToken identifies this process, and is not 0.
+	startToken uint64
 	// keyperReadFailure is the text of the last attempt's error.
 	keyperReadFailure atomic.Value
 
@@ -49,6 +52,8 @@ type Server struct {
 	announced map[network.Identity]replication.Generation
 	// reservations has the keys of table.
 	reservations map[string]marketReservations
+	// vouchedMarkets has those whose running group has replaced the read of the keypers (vouching.go).
+	vouchedMarkets map[string]bool
 }
 
 // NewServer loads the records and serves them on runtime's mesh. A damaged file is relearned like a wiped one.
@@ -57,7 +62,7 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	s := &Server{
 		runtime: runtime, follower: follower, group: group, keypers: keypers, writeDue: make(chan struct{}, 1),
 		announced: map[network.Identity]replication.Generation{}, reservations: map[string]marketReservations{},
-		revocations: revocationFiles{directory: runtime.Data},
+		revocations: revocationFiles{directory: runtime.Data}, startToken: rand.Uint64() | 1, vouchedMarkets: map[string]bool{},
 	}
 	s.keyperReadFailure.Store("no answer yet")
 	var err error
@@ -73,7 +78,7 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 			status.Problems = append(status.Problems, "the node has not fetched the gateways' generations from enough registry nodes")
 		}
 		if !s.hasReadKeypers.Load() {
-			status.Problems = append(status.Problems, fmt.Sprintf("gateways cannot start until a threshold of the keypers has returned their records (%s); %s",
+			status.Problems = append(status.Problems, fmt.Sprintf("a stopped market cannot start until a threshold of the keypers has returned their records (%s); %s",
 				s.keyperReadFailure.Load(), quorum.MissingKeyperAdvice))
 		}
 	})

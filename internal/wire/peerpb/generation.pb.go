@@ -532,9 +532,11 @@ type GenerationRequest struct {
 	// `reserved_rounds` includes the rounds of all bids that are stored.
 	HasAllReservations bool `protobuf:"varint,6,opt,name=has_all_reservations,json=hasAllReservations,proto3" json:"has_all_reservations,omitempty"`
 	// The node answers only once `record` is on its disk, unless that is full.
-	AwaitsSync    bool `protobuf:"varint,7,opt,name=awaits_sync,json=awaitsSync,proto3" json:"awaits_sync,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitsSync bool `protobuf:"varint,7,opt,name=awaits_sync,json=awaitsSync,proto3" json:"awaits_sync,omitempty"`
+	// Values of `start_token` that the gateway had heard before it confirmed, as the leader, that `record` has all of its group's entries.
+	VouchedStartTokens []uint64 `protobuf:"fixed64,8,rep,packed,name=vouched_start_tokens,json=vouchedStartTokens,proto3" json:"vouched_start_tokens,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GenerationRequest) Reset() {
@@ -609,6 +611,13 @@ func (x *GenerationRequest) GetAwaitsSync() bool {
 	return false
 }
 
+func (x *GenerationRequest) GetVouchedStartTokens() []uint64 {
+	if x != nil {
+		return x.VouchedStartTokens
+	}
+	return nil
+}
+
 // The response to a GenerationRequest, to Revocations, and to a claim, which is a GenerationRecord.
 type GenerationResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -627,8 +636,10 @@ type GenerationResponse struct {
 	HasLostRevocations bool `protobuf:"varint,8,opt,name=has_lost_revocations,json=hasLostRevocations,proto3" json:"has_lost_revocations,omitempty"`
 	// The node's operator has lifted the keyper minimum.
 	IsMinimumLifted bool `protobuf:"varint,9,opt,name=is_minimum_lifted,json=isMinimumLifted,proto3" json:"is_minimum_lifted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A random number of the node's process, or 0 if it does not lack the keypers' copy of this market's record.
+	StartToken    uint64 `protobuf:"fixed64,10,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationResponse) Reset() {
@@ -722,6 +733,13 @@ func (x *GenerationResponse) GetIsMinimumLifted() bool {
 		return x.IsMinimumLifted
 	}
 	return false
+}
+
+func (x *GenerationResponse) GetStartToken() uint64 {
+	if x != nil {
+		return x.StartToken
+	}
+	return 0
 }
 
 type Revocation struct {
@@ -1046,7 +1064,7 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0fGenerationStart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
-	"firstRound\"\x9a\x02\n" +
+	"firstRound\"\xcc\x02\n" +
 	"\x11GenerationRequest\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
 	"\x0ereplica_number\x18\x02 \x01(\x04R\rreplicaNumber\x12(\n" +
@@ -1054,7 +1072,8 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0freserved_rounds\x18\x05 \x03(\x04R\x0ereservedRounds\x120\n" +
 	"\x14has_all_reservations\x18\x06 \x01(\bR\x12hasAllReservations\x12\x1f\n" +
 	"\vawaits_sync\x18\a \x01(\bR\n" +
-	"awaitsSync\"\xbd\x03\n" +
+	"awaitsSync\x120\n" +
+	"\x14vouched_start_tokens\x18\b \x03(\x06R\x12vouchedStartTokens\"\xde\x03\n" +
 	"\x12GenerationResponse\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x120\n" +
@@ -1064,7 +1083,10 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0eis_catching_up\x18\x06 \x01(\bR\fisCatchingUp\x12)\n" +
 	"\x10revocations_hash\x18\a \x01(\fR\x0frevocationsHash\x120\n" +
 	"\x14has_lost_revocations\x18\b \x01(\bR\x12hasLostRevocations\x12*\n" +
-	"\x11is_minimum_lifted\x18\t \x01(\bR\x0fisMinimumLifted\"\x85\x02\n" +
+	"\x11is_minimum_lifted\x18\t \x01(\bR\x0fisMinimumLifted\x12\x1f\n" +
+	"\vstart_token\x18\n" +
+	" \x01(\x06R\n" +
+	"startToken\"\x85\x02\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\fR\asubject\x12\x1e\n" +
