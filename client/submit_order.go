@@ -22,6 +22,9 @@ type Sequence struct {
 	client    *Client
 	sessionID uint64
 	pathIDs   [2]uint32
+	// storedRound and storedAuction are the arguments of SetStoredRound.
+	storedRound   network.Round
+	storedAuction uint64
 
 	mutex sync.Mutex
 	// rounds holds each round's unreleased *Position values, by ascending number.
@@ -45,6 +48,13 @@ func (s *Sequence) SetPathIDs(pathID, resolvedPathID uint32) {
 	}
 }
 
+// SetStoredRound makes FetchProgress record the session under its own ID and its path IDs, as a stored bid for round does.
+// A journal needs that if its bids were stored at another path, or before data format 6. Call it before FetchProgress.
+// auctionNumber is 0 unless round is an auction's closing round.
+func (s *Sequence) SetStoredRound(round network.Round, auctionNumber uint64) {
+	s.storedRound, s.storedAuction = round, auctionNumber
+}
+
 // SequenceProgress is what the gateways have stored of a Sequence, in the rounds that have not expired.
 type SequenceProgress struct {
 	// LastNumber is the highest number of a stored bid, or 0.
@@ -58,31 +68,33 @@ func (s *Sequence) FetchProgress(ctx context.Context, trader ed25519.PrivateKey)
 	if err := checkKey(trader); err != nil {
 		return SequenceProgress{}, err
 	}
-	progress, err := s.client.lookUpSession(ctx, trader, s.sessionID)
+	progress, err := s.lookUpSession(ctx, trader, s.sessionID)
 	for _, pathID := range s.pathIDs {
-		if pathID != 0 && err == nil && !progress.HasRelatedSession {
+		if pathID != 0 && err == nil {
 			var alias SequenceProgress
-			alias, err = s.client.lookUpSession(ctx, trader, uint64(pathID)<<32|uint64(uint32(s.sessionID)))
-			progress.HasRelatedSession = alias.HasRelatedSession
+			alias, err = s.lookUpSession(ctx, trader, uint64(pathID)<<32|uint64(uint32(s.sessionID)))
+			progress.HasRelatedSession = progress.HasRelatedSession || alias.HasRelatedSession
 		}
 	}
 	return progress, err
 }
 
-func (c *Client) lookUpSession(ctx context.Context, trader ed25519.PrivateKey, sessionID uint64) (SequenceProgress, error) {
-	identity := network.GetIdentity(trader)
+func (s *Sequence) lookUpSession(ctx context.Context, trader ed25519.PrivateKey, sessionID uint64) (SequenceProgress, error) {
+	c, identity := s.client, network.GetIdentity(trader)
 	signature := network.Sign(trader, bid.ComputeSessionDigest(c.GetChain().MarketID, identity, sessionID))
-	request := &tuvalov1.LookupSessionRequest{Trader: identity[:], SessionId: sessionID, Signature: signature[:]}
+	request := &tuvalov1.LookupSessionRequest{
+		Trader: identity[:], SessionId: sessionID, Signature: signature[:], StoredRound: uint64(s.storedRound), StoredAuction: s.storedAuction,
+	}
 	progress, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (SequenceProgress, error) {
 		response, err := gateway.sessions.LookupSession(ctx, connect.NewRequest(request))
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return SequenceProgress{}, nil // While one gateway lacks the call, the market lacks the format.
-		} else if err != nil {
+		if err != nil {
 			return SequenceProgress{}, err
 		}
 		return SequenceProgress{response.Msg.GetLastNumber(), response.Msg.GetHasRelatedSession()}, nil
 	})
-	if err != nil {
+	if isRefusal(err) && connect.CodeOf(err) == connect.CodeUnimplemented && ctx.Err() == nil {
+		return SequenceProgress{}, nil // While a majority lacks the call, the market lacks the format. A single gateway may be a removed one.
+	} else if err != nil {
 		return progress, fmt.Errorf("look up the session: %w", err)
 	}
 	return progress, nil

@@ -209,3 +209,15 @@ func (x *index) copyRecentEntries() []entry {
 	}
 	return copies
 }
+
+// findLastStoredRound returns the highest round of a record up to lastNumber that has not failed, or 0.
+func (x *index) findLastStoredRound(lastNumber uint64) (round network.Round) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, known := range x.entries {
+		if known.failure == nil && known.number <= lastNumber {
+			round = max(round, known.round)
+		}
+	}
+	return round
+}

@@ -11,7 +11,7 @@ import (
 )
 
 // No file of a journal shows that all of them are an old backup, or were deleted. The gateways do: they keep each
-// session's highest stored number, also under each path at which its journal has stored a bid.
+// session's highest stored number, also under each path at which its journal has stored a bid or been checked.
 
 var errBehind = errors.New("the gateways have stored bids that it lacks, because it is an old backup or a copy, or a journal at this path was deleted; " + recoveryAdvice)
 

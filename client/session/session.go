@@ -151,9 +151,9 @@ func Open(connection *client.Client, trader ed25519.PrivateKey, options Options)
 	}
 	s.sequence = connection.NewSequence(newSessionID())
 	if path := options.JournalDirectory; path != "" {
-		chain := connection.GetChain()
+		chain, auctionNumber := connection.GetChain(), uint64(0)
 		if s.auction != nil {
-			chain = chain.SelectAuction(s.auction.Identity)
+			chain, auctionNumber = chain.SelectAuction(s.auction.Identity), s.auction.Number
 		}
 		var err error
 		if s.journal, s.closeJournal, err = startJournal(path, chain, s.trader, s.index); err != nil {
@@ -165,6 +165,7 @@ func Open(connection *client.Client, trader ed25519.PrivateKey, options Options)
 		}
 		s.sequence = connection.NewSequence(s.journal.sessionID)
 		s.sequence.SetPathIDs(pathID, resolvedPathID)
+		s.sequence.SetStoredRound(s.index.findLastStoredRound(s.journal.check.lastNumber), auctionNumber)
 	}
 	s.stopPlacing = sync.OnceFunc(func() { close(s.placements) })
 	rounds := roundResolver{client: connection, lastNextRound: s.index.lastNextRound}

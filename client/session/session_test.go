@@ -31,7 +31,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client/session"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -266,18 +265,18 @@ func testDeletionOfEarlierJournal(t *testing.T, r *trader) {
 	require.ErrorIs(t, r.submitInNewSession("first"), session.ErrJournalFailed)
 }
 
-// The gateways learn a path only from a bid that they store. A repeated line stores none.
+// A repeated line stores no bid that could name the new path.
 func testDeletionAfterOnlyRepeatedBids(t *testing.T, r *trader) {
 	require.NoError(t, r.submitInNewSession("first"))
 	moved := filepath.Join(t.TempDir(), "moved")
 	require.NoError(t, os.Rename(r.journalDirectory, moved))
 	r.journalDirectory = moved
-	require.NoError(t, r.submitInNewSession("first"))
+	for range 2 {
+		require.NoError(t, r.submitInNewSession("first"))
+	}
 	require.NoError(t, os.RemoveAll(moved))
-	err := r.submitInNewSession("first")
-	knownbug.ExpectFailure(t, "the deletion of a journal is not noticed at a path at which it has stored no new bid", func(t require.TestingT) {
-		require.ErrorIs(t, err, session.ErrJournalFailed)
-	})
+	require.ErrorIs(t, r.submitInNewSession("first"), session.ErrJournalFailed)
+	require.Len(t, r.listBidIDs(), 1)
 }
 
 func testOwnTimeouts(t *testing.T, r *trader) {

@@ -16,23 +16,21 @@ A bid's position now carries up to two path IDs, for the current path with and w
 
 Cost: command 81 of data format 6 has one more list. A moved, linked or older journal sends up to 10 more bytes with each bid, logs 12, and makes up to two more lookups when it is opened.
 
-## Still open: a journal that only repeats old lines
+## A journal that only repeats old lines
 
-Such a journal has stored no bid at its new path, or since the upgrade, so it has told the gateways nothing. `TestSession/NoticesADeletionAfterOnlyRepeatedBids` is its expected failure.
+Such a journal has stored no bid at its new path, or since the upgrade, so it had told the gateways nothing. Its lookup now names the highest round of its bids, and the gateways write
+the missing key with the number 1, by command 83. `TestSession/NoticesADeletionAfterOnlyRepeatedBids` was its expected failure.
 
-**A fix that was undone.** In 5c27b4b2 the lookup named the highest round of the journal's bids, and the gateways wrote the missing key with the number 1, by a new form of command 81.
-The wrong guess was that this is compatible because a gateway of e475ff4a, which also has format 6, applies that form as a no-op. That gateway then lacks the key for good, while its peers have it.
-A model-run tester ran one such gateway among three. Even after its upgrade, 2 and 3 of 6 deleted journals passed their check, depending on the gateway that answered.
+**The first fix was undone.** 5c27b4b2 used a new form of command 81. The wrong guess was that this is compatible because a gateway of e475ff4a, which also has format 6, applies that form as a no-op.
+That gateway then lacks the key for good, while its peers have it. A model-run tester ran one such gateway among three. Even after its upgrade, 2 and 3 of 6 deleted journals passed their check.
 
 | Option | Result |
 |---|---|
 | Write the key with a command that e475ff4a applies alike | None exists: it writes these keys only for a newly stored bid |
-| Propose the new form once every member reports support | Nothing then stops a member of the earlier build from returning, and replaying the command as a no-op. Only a format does |
+| Propose the new form once every member reports support | Nothing then stops a member of the earlier build from returning, and replaying the command as a no-op |
 | Write the key again when a gateway lacks it | The journal that could ask for that has been deleted |
-| Data format 7 | Safe, and the way to restore 5c27b4b2's fix with the next format |
-| Undo it | Chosen. Replicas must not diverge |
-
-`bidlog.TestRecordedAppendWithoutBidsWritesNoKey` failed with that form.
+| Data format 7 | Safe, but one release gets one format |
+| A new kind of command in format 6 | Chosen. A build between two releases stops at it with "upgrade this gateway", and applies it after the upgrade, so no replica diverges. The fifth version never sees format 6 |
 
 No fix exists for a journal that is moved or upgraded and then deleted without having been used. The gateways and the disk are then exactly as if the trader started a second journal at a new path, which is allowed.
 

@@ -28,7 +28,12 @@ type LookupSessionRequest struct {
 	Trader    []byte                 `protobuf:"bytes,1,opt,name=trader,proto3" json:"trader,omitempty"`
 	SessionId uint64                 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// The trader's signature on the session digest.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The highest round for which the session's journal may have a stored bid, or 0. The gateways then keep a number of at least 1
+	// for `session_id` of an enrolled trader until that round expires. The response precedes that change.
+	StoredRound uint64 `protobuf:"varint,4,opt,name=stored_round,json=storedRound,proto3" json:"stored_round,omitempty"`
+	// If that bid is for an auction, its number. `stored_round` is then its closing round, and the number lasts until the auction expires.
+	StoredAuction uint64 `protobuf:"varint,5,opt,name=stored_auction,json=storedAuction,proto3" json:"stored_auction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +87,20 @@ func (x *LookupSessionRequest) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *LookupSessionRequest) GetStoredRound() uint64 {
+	if x != nil {
+		return x.StoredRound
+	}
+	return 0
+}
+
+func (x *LookupSessionRequest) GetStoredAuction() uint64 {
+	if x != nil {
+		return x.StoredAuction
+	}
+	return 0
 }
 
 // It covers the bids that were stored in data format 6 or later, at least until their rounds expire.
@@ -143,12 +162,14 @@ var File_tuvalo_v1_session_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17tuvalo/v1/session.proto\x12\ttuvalo.v1\"k\n" +
+	"\x17tuvalo/v1/session.proto\x12\ttuvalo.v1\"\xb5\x01\n" +
 	"\x14LookupSessionRequest\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"h\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12!\n" +
+	"\fstored_round\x18\x04 \x01(\x04R\vstoredRound\x12%\n" +
+	"\x0estored_auction\x18\x05 \x01(\x04R\rstoredAuction\"h\n" +
 	"\x15LookupSessionResponse\x12\x1f\n" +
 	"\vlast_number\x18\x01 \x01(\x04R\n" +
 	"lastNumber\x12.\n" +

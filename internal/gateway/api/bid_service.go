@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -29,6 +30,8 @@ type bidService struct {
 	trees            *bidtree.Cache
 	anchors          *anchoring.Service
 	getReplicaStatus func() replication.Status
+	// sessionWriteLimiters maps the network.Identity of an enrolled trader to its *rate.Limiter.
+	sessionWriteLimiters sync.Map
 }
 
 func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuvalov1.LookupBidRequest]) (*connect.Response[tuvalov1.LookupBidResponse], error) {

@@ -5,12 +5,19 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
+
+// A trader's journals each need up to three writes after a move or an upgrade, and otherwise none.
+const sessionWritesPerSecond, sessionWriteBurst = 20, 200
 
 func (s *bidService) LookupSession(ctx context.Context, request *connect.Request[tuvalov1.LookupSessionRequest],
 ) (*connect.Response[tuvalov1.LookupSessionResponse], error) {
@@ -23,11 +30,24 @@ func (s *bidService) LookupSession(ctx context.Context, request *connect.Request
 	if !trader.Verify(bid.ComputeSessionDigest(s.marketID, trader, sessionID), signature) {
 		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("signature is not that of trader %s on the lookup of its session", trader))
 	}
+	// No bid can be for a later round, and each distant one would slow down every lookup.
+	latestRound := s.log.GetProgress().ClosedThrough + network.Round(2*auction.MaxDuration/s.rounds.follower.GetChain().Genesis.GetPeriod())
+	session := bidlog.SessionKey{Round: min(network.Round(request.Msg.GetStoredRound()), latestRound), Trader: trader, SessionID: sessionID}
+	if number := request.Msg.GetStoredAuction(); number > uint64(setkey.MaxNumber) {
+		return nil, newArgumentError("stored_auction is %d, expected at most %d", number, setkey.MaxNumber)
+	} else if number > 0 {
+		session.Round = setkey.Make(auction.Number(number), min(session.Round, setkey.MaxRound))
+	}
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.LookupSessionResponse, error) {
 		response := new(tuvalov1.LookupSessionResponse)
 		return response, s.barrier.ConfirmDecision(ctx, func() (err error) {
-			response.LastNumber, response.HasRelatedSession, err = s.log.LookupSession(ctx, trader, sessionID)
-			return err
+			if response.LastNumber, response.HasRelatedSession, err = s.log.LookupSession(ctx, trader, sessionID); err != nil {
+				return err
+			}
+			return s.log.RecordSession(ctx, session, func() error {
+				limiter, _ := s.sessionWriteLimiters.LoadOrStore(trader, rate.NewLimiter(sessionWritesPerSecond, sessionWriteBurst))
+				return limiter.(*rate.Limiter).Wait(ctx)
+			})
 		})
 	})
 }

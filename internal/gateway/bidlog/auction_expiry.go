@@ -134,7 +134,7 @@ func (m *Machine) applyExpireAuction(batch *pebble.Batch, body []byte) ([]byte, 
 			deleteRoundKeys(batch, prefixReserved, set.Round, set.Round), deleteRoundKeys(batch, prefixSession, set.Round, set.Round))
 	}
 	m.store.ExpireAuction(number, keys)
-	return nil, errors.Join(err, batch.DeleteRange(makeAuctionKey(prefixAuctionID, number), makeAuctionKey(prefixAuctionID, number+1), nil),
+	return nil, errors.Join(err, expireAuctionSessions(batch, number), batch.DeleteRange(makeAuctionKey(prefixAuctionID, number), makeAuctionKey(prefixAuctionID, number+1), nil),
 		batch.Delete(makeAuctionKey(prefixEndedAuction, number), nil), batch.Set(makeAuctionKey(prefixExpiredAuction, number), nil, nil))
 }
 

@@ -8,7 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -18,11 +20,16 @@ import (
 //
 //	'U' bucket trader session ID  the highest stored number in the bucket's rounds
 //
-// A session has such a key for its own ID, and for each of its Position.PathIDs.
+// A session has such a key for its own ID, and for each of its Position.PathIDs. An auction can take bids long after one of its
+// closing rounds has expired, so it has a bucket of its own above those of the rounds, which expires with it.
 const (
 	// commandAppendRecorded is a count (4) of pathItem, those items, and the body of a commandAppendOrdered. It also writes those keys.
-	commandAppendRecorded byte = 81
-	prefixSessionHistory  byte = 'U'
+	// It has an auction's bids in the bucket of their closing round. commandAppendToAuction differs only in that.
+	commandAppendRecorded  byte = 81
+	commandAppendToAuction byte = 82
+	// commandRecordSession has SessionKey items, each of which gets a number of at least 1.
+	commandRecordSession byte = 83
+	prefixSessionHistory byte = 'U'
 
 	sessionBucketBits = 16
 	// minRecordedSessionID excludes the sessions without a journal.
@@ -37,9 +44,52 @@ func makeSessionHistoryKey(bucket network.Round, trader network.Identity, sessio
 	return statekv.AppendUint64(slices.Concat(statekv.MakeRoundKey(prefixSessionHistory, bucket), trader[:]), sessionID)
 }
 
-func (m *Machine) applyRecordedAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
-	paths, body := cutCountedItems[pathItem](body)
-	return m.appendOrderedBids(batch, body, true, paths)
+// bucketFunc returns the bucket of a set key.
+type bucketFunc func(key network.Round) network.Round
+
+func getRoundBucket(key network.Round) network.Round {
+	return setkey.GetRound(key) >> sessionBucketBits
+}
+
+func getAuctionBucket(number auction.Number) network.Round {
+	return setkey.MaxRound + network.Round(number)
+}
+
+func getSetBucket(key network.Round) network.Round {
+	if setkey.IsAuction(key) {
+		return getAuctionBucket(setkey.GetNumber(key))
+	}
+	return getRoundBucket(key)
+}
+
+func handleRecordedAppend(getBucket bucketFunc) commandHandler {
+	return func(m *Machine, batch *pebble.Batch, body []byte) ([]byte, error) {
+		paths, body := cutCountedItems[pathItem](body)
+		return m.appendOrderedBids(batch, body, getBucket, paths)
+	}
+}
+
+// selectRecordedCommand returns the kind of the command that appends submissions and records their sessions.
+func selectRecordedCommand(submissions []*Submission) byte {
+	if slices.ContainsFunc(submissions, func(s *Submission) bool { return s.Sealed.IsAuction() && s.Position.SessionID >= minRecordedSessionID }) {
+		return commandAppendToAuction
+	}
+	return commandAppendRecorded
+}
+
+func (m *Machine) applyRecordSession(batch *pebble.Batch, session SessionKey) error {
+	if !m.mayRetainSet(session.Round, m.progress.ExpiredThrough) {
+		return nil
+	}
+	return recordSessionNumber(batch, getSetBucket(session.Round), session, 1)
+}
+
+// mayRetainSet is false if no later expiry would delete a key of the set's bucket. Only an auction with bids expires.
+func (m *Machine) mayRetainSet(key, expiredThrough network.Round) bool {
+	if setkey.IsAuction(key) {
+		return !m.isAuctionExpired(setkey.GetNumber(key)) && m.store.GetExtent(segment.GetBidsID(key)).Count > 0
+	}
+	return key > expiredThrough
 }
 
 type pathItem struct {
@@ -56,21 +106,21 @@ func listPathItems(submissions []*Submission) (items []pathItem) {
 	return items
 }
 
-func recordSessionNumbers(batch *pebble.Batch, last *lastNumber) error {
-	err := recordSessionNumber(batch, last.session, last.number)
+func recordSessionNumbers(batch *pebble.Batch, bucket network.Round, last *lastNumber) error {
+	err := recordSessionNumber(batch, bucket, last.session, last.number)
 	for _, pathID := range last.pathIDs {
 		alias := last.session
 		alias.SessionID = uint64(pathID)<<32 | alias.SessionID&lowBits // With a pathID of 0 it is below minRecordedSessionID.
-		err = errors.Join(err, recordSessionNumber(batch, alias, last.number))
+		err = errors.Join(err, recordSessionNumber(batch, bucket, alias, last.number))
 	}
 	return err
 }
 
-func recordSessionNumber(batch *pebble.Batch, session SessionKey, number uint64) error {
+func recordSessionNumber(batch *pebble.Batch, bucket network.Round, session SessionKey, number uint64) error {
 	if session.SessionID < minRecordedSessionID {
 		return nil
 	}
-	key := makeSessionHistoryKey(setkey.GetRound(session.Round)>>sessionBucketBits, session.Trader, session.SessionID)
+	key := makeSessionHistoryKey(bucket, session.Trader, session.SessionID)
 	highest, err := statekv.ReadUint64(batch, key)
 	if err != nil || highest >= number {
 		return err
@@ -85,6 +135,11 @@ func expireSessionHistory(batch *pebble.Batch, first, last network.Round) error 
 		return nil
 	}
 	return batch.DeleteRange([]byte{prefixSessionHistory}, statekv.MakeRoundKey(prefixSessionHistory, retained), nil)
+}
+
+func expireAuctionSessions(batch *pebble.Batch, number auction.Number) error {
+	bucket := getAuctionBucket(number)
+	return batch.DeleteRange(statekv.MakeRoundKey(prefixSessionHistory, bucket), statekv.MakeRoundKey(prefixSessionHistory, bucket+1), nil)
 }
 
 // LookupSession returns the session's highest stored number, and whether another one with the same high 32 bits has any. It is linearizable.
@@ -114,4 +169,24 @@ func (l *Log) LookupSession(ctx context.Context, trader network.Identity, sessio
 		}
 	})
 	return lastNumber, hasRelated, err
+}
+
+// RecordSession makes LookupSession find session until its round or auction expires. It follows that call, which makes the replica current.
+// It calls admitWrite before it proposes anything, which it does only for an enrolled trader's session without such a key.
+func (l *Log) RecordSession(ctx context.Context, session SessionKey, admitWrite func() error) error {
+	if !l.machine.mayRetainSet(session.Round, l.GetProgress().ExpiredThrough) || session.SessionID < minRecordedSessionID ||
+		l.group.GetActiveFormat() < SessionHistoryFormat || !l.IsEnrolled(session.Trader) {
+		return nil
+	}
+	var number uint64
+	err := l.group.View(func(state pebble.Reader) (err error) {
+		number, err = statekv.ReadUint64(state, makeSessionHistoryKey(getSetBucket(session.Round), session.Trader, session.SessionID))
+		return err
+	})
+	if err != nil || number > 0 {
+		return err
+	} else if err := admitWrite(); err != nil {
+		return err
+	}
+	return proposeItems(ctx, l, commandRecordSession, session)
 }

@@ -1,12 +1,14 @@
 package bidlog_test
 
 import (
-	"encoding/binary"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -42,16 +44,62 @@ func TestSessionKeepsItsHighestNumberUntilItsRoundsExpire(t *testing.T) {
 	requireLookup(sessionID, 2, false)
 }
 
-// Every build with SessionHistoryFormat must apply a command alike. The first one writes these keys only for stored bids.
-func TestRecordedAppendWithoutBidsWritesNoKey(t *testing.T) {
+func TestRecordedSessionIsWrittenOnceAndLowersNoNumber(t *testing.T) {
+	const storedID, recordedID = 1<<63 + 5, 1<<62 + 5
 	c := newAuctionCluster(t)
-	c.ActiveFormat = bidlog.SessionHistoryFormat
-	session := bidlog.SessionKey{Round: 3, Trader: network.GetIdentity(c.trader), SessionID: 1<<63 + 5}
-	command, err := binary.Append([]byte{81, 0xff, 0xff, 0xff, 0xff}, binary.BigEndian, session)
-	require.NoError(t, err)
-	_, err = c.Leader.Propose(t.Context(), command)
-	require.NoError(t, err)
-	number, _, err := c.Leader.LookupSession(t.Context(), session.Trader, session.SessionID)
-	require.NoError(t, err)
-	require.Zero(t, number)
+	trader, writeCount := network.GetIdentity(c.trader), 0
+	requireNumber := func(session bidlog.SessionKey, expectedNumber uint64, expectedWriteCount int) {
+		t.Helper()
+		require.NoError(t, c.Leader.RecordSession(t.Context(), session, func() error {
+			writeCount++
+			return nil
+		}))
+		number, _, err := c.Leader.LookupSession(t.Context(), session.Trader, session.SessionID)
+		require.NoError(t, err)
+		require.Equal(t, []any{expectedNumber, expectedWriteCount}, []any{number, writeCount})
+	}
+	recorded := bidlog.SessionKey{Round: 3, Trader: trader, SessionID: recordedID}
+	c.ActiveFormat = bidlog.SessionHistoryFormat - 1
+	requireNumber(recorded, 0, 0)
+	c.ActiveFormat++
+	requireNumber(bidlog.SessionKey{Round: 3, Trader: network.Identity{1}, SessionID: recordedID}, 0, 0)
+	requireNumber(recorded, 1, 1)
+	requireNumber(recorded, 1, 1)
+
+	submission := c.sealBid(0, 3, 0)
+	submission.Position = bidlog.Position{SessionID: storedID, Number: 7}
+	require.Equal(t, []bidlog.Verdict{bidlog.VerdictStored}, c.Submit(submission))
+	requireNumber(bidlog.SessionKey{Round: 3, Trader: trader, SessionID: storedID}, 7, 1)
+	c.expireRounds(1<<16 - 1)
+	requireNumber(recorded, 0, 1)
+}
+
+func TestAuctionsSessionOutlastsItsClosingRoundAndExpiresWithTheAuction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const storedID, recordedID, unknownID, nextBucket = 1<<63 + 5, 1<<62 + 5, 1<<61 + 5, 1 << 16
+		c, ctx := newAuctionCluster(t), t.Context()
+		c.ActiveFormat = bidlog.SessionHistoryFormat
+		trader, submission := network.GetIdentity(c.trader), c.sealBid(1, 9, 1)
+		submission.Position = bidlog.Position{SessionID: storedID, Number: 7}
+		require.Equal(t, []bidlog.Verdict{bidlog.VerdictStored}, c.Submit(submission))
+		// Nothing would expire the key of an auction without bids.
+		for sessionID, key := range map[uint64]network.Round{recordedID: submission.GetSetKey(), unknownID: setkey.Make(2, 9)} {
+			require.NoError(t, c.Leader.RecordSession(ctx, bidlog.SessionKey{Round: key, Trader: trader, SessionID: sessionID}, func() error { return nil }))
+		}
+		requireNumbers := func(expected ...uint64) {
+			t.Helper()
+			for index, sessionID := range []uint64{storedID, recordedID, unknownID} {
+				number, _, err := c.Leader.LookupSession(ctx, trader, sessionID)
+				require.NoError(t, err)
+				require.Equal(t, expected[index], number)
+			}
+		}
+		c.expireRounds(nextBucket)
+		requireNumbers(7, 1, 0)
+
+		require.NoError(t, c.Leader.EndAuctions(ctx, []auction.Number{1}))
+		c.expireRounds(nextBucket + 1)
+		require.NoError(t, c.Leader.ExpireAuction(ctx, c.listRetained()[0]))
+		requireNumbers(0, 0, 0)
+	})
 }

@@ -83,7 +83,7 @@ func encodeAppendHeader(submissions []*Submission, recordsHistory bool) []byte {
 	}
 	header := []byte{commandAppendOrdered}
 	if recordsHistory {
-		header = appendCountedItems([]byte{commandAppendRecorded}, listPathItems(submissions))
+		header = appendCountedItems([]byte{selectRecordedCommand(submissions)}, listPathItems(submissions))
 	}
 	return appendCountedItems(appendCountedItems(header, items), times)
 }
@@ -103,13 +103,13 @@ func cutCountedItems[T any](body []byte) (items []T, rest []byte) {
 }
 
 func (m *Machine) applyOrderedAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
-	return m.appendOrderedBids(batch, body, false, nil)
+	return m.appendOrderedBids(batch, body, nil, nil)
 }
 
-func (m *Machine) appendOrderedBids(batch *pebble.Batch, body []byte, recordsHistory bool, paths []pathItem) ([]byte, error) {
+func (m *Machine) appendOrderedBids(batch *pebble.Batch, body []byte, getBucket bucketFunc, paths []pathItem) ([]byte, error) {
 	items, body := cutCountedItems[positionItem](body)
 	times, body := cutCountedItems[timeItem](body)
-	order := sessionOrder{positions: make(map[int]Position, len(items)), lastNumbers: map[SessionKey]*lastNumber{}, recordsHistory: recordsHistory}
+	order := sessionOrder{positions: make(map[int]Position, len(items)), lastNumbers: map[SessionKey]*lastNumber{}, getBucket: getBucket}
 	for _, item := range items {
 		order.positions[int(item.BidIndex)] = Position{SessionID: item.SessionID, Number: item.Number, Predecessor: item.Predecessor}
 	}
@@ -126,10 +126,11 @@ func (m *Machine) appendOrderedBids(batch *pebble.Batch, body []byte, recordsHis
 // The zero value has no positions.
 type sessionOrder struct {
 	// positions is indexed like the command's bids.
-	positions      map[int]Position
-	lastNumbers    map[SessionKey]*lastNumber
-	changed        []*lastNumber
-	recordsHistory bool
+	positions   map[int]Position
+	lastNumbers map[SessionKey]*lastNumber
+	changed     []*lastNumber
+	// getBucket is nil unless the command records the sessions' history.
+	getBucket bucketFunc
 }
 
 type lastNumber struct {
@@ -180,8 +181,8 @@ func (o *sessionOrder) recordVerdict(index int, last *lastNumber, verdict Verdic
 func (o *sessionOrder) saveNumbers(batch *pebble.Batch) (err error) {
 	for _, last := range o.changed {
 		err = errors.Join(err, batch.Set(last.key, statekv.AppendUint64(nil, last.number), nil))
-		if o.recordsHistory {
-			err = errors.Join(err, recordSessionNumbers(batch, last))
+		if o.getBucket != nil {
+			err = errors.Join(err, recordSessionNumbers(batch, o.getBucket(last.session.Round), last))
 		}
 	}
 	return err

@@ -65,8 +65,10 @@ func TestStoresAndEvidenceOfAMarketVerifyOffline(t *testing.T) {
 		for _, name := range append([]string{registryName, keyperNames[0]}, marketGatewayNames...) {
 			runCommand(t, "", "store", "verify", "--config", f.join("nodes", name, "config.toml"))
 		}
+		genesis, err := network.LoadGenesis(f.join(devnet.NetworkFileName))
+		require.NoError(t, err)
 		runCommand(t, "", "round", "audit", f.join(exportFileName), "--receipt", f.join(receiptFileName),
-			"--market", marketName, "--network", f.join(devnet.NetworkFileName))
+			"--market", network.NewChain(genesis).SelectMarket(marketName).MarketID.String(), "--network", f.join(devnet.NetworkFileName))
 	})
 }
 
