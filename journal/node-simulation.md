@@ -98,3 +98,8 @@ Every node verifies the same signatures, so a shared cache could save a part of 
 The simulation has the checks of `recoverytest`'s seeded runs: a bid opens or is marked, also in a distant round; a survivor's bids stay; all gateways agree; revoked keys stay revoked.
 Those runs remain, because only they use real processes and files, and the race detector.
 The protocol simulation remains too. Its liars, and its checks of shares, erasure and secrecy, see messages that no client does.
+
+## Thousands of seeds
+
+**The question for borrowed machines:** which failures appear at a rate of one in several hundred seeds? 3,000 seeds cost about 25 core-hours. The development machine's idle cycles ran 600 in half an hour, and slowed
+every other test beside them. The seeds are independent, so 64 borrowed cores answer it in 25 minutes.
