@@ -91,7 +91,7 @@ test-proxies: $(NODE_MODULES)
 # Runs the expected failures that need whole networks and wait for timeouts. One fails once its bug is fixed.
 .PHONY: test-known-bugs
 test-known-bugs:
-	go test ./deploy/operationstest -count 1 -timeout $(PACKAGE_TIMEOUT) -parallel $(PARALLEL_TEST_COUNT) -run KnownBug -known-bugs
+	go test ./deploy/operationstest -count 1 -timeout $(PACKAGE_TIMEOUT) -parallel $(PARALLEL_TEST_COUNT) -run 'KnownBug|AuctionKey' -known-bugs
 
 # Tests the archive against SeaweedFS's S3 server. conda-forge has it as "seaweedfs".
 WEED ?= $(TOOLS)/seaweedfs/bin/weed

@@ -39,6 +39,8 @@ type Auction struct {
 	// IsUndecided is the gateway's word that an earlier command may still change the auction, even after its
 	// last round. It is decided once a threshold of the keypers and a registry leader are up. Only GetAuction sets it.
 	IsUndecided bool `json:"-"`
+	// IsKeyLost is as in a ListedAuction.
+	IsKeyLost bool `json:"-"`
 
 	client *Client
 }
@@ -50,6 +52,8 @@ type ListedAuction struct {
 	IsHalted bool `json:"halted,omitzero"`
 	// IncompleteClosingRounds may lack acknowledged bids, because the gateways were recovered. A trader should submit its bids again.
 	IncompleteClosingRounds []network.Round `json:"incomplete_closing_rounds,omitempty"`
+	// IsKeyLost means that the auction takes no bids, and that a wait for it fails with ErrAuctionKeyLost.
+	IsKeyLost bool `json:"key_lost,omitzero"`
 }
 
 func readIncompleteRounds(summary *tuvalov1.AuctionSummary) []network.Round {
@@ -135,13 +139,14 @@ func (c *Client) fetchAuction(ctx context.Context, plan callPlan, request *tuval
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil, fmt.Errorf("%w: market %q has none with the name %.80q", ErrUnknownAuction, c.GetChain().GetMarketName(), request.GetName())
 	} else if err != nil {
-		return nil, fmt.Errorf("get auction %.80q: %w", request.GetName(), err)
+		return nil, fmt.Errorf("get auction %.80q: %w", request.GetName(), markKeyLost(err))
 	}
 	return found, nil
 }
 
 func (c *Client) verifyAuction(ctx context.Context, gateway *endpoint, name string, answer *tuvalov1.GetAuctionResponse, known *Auction) (*Auction, error) {
 	found := &Auction{IncompleteClosingRounds: readIncompleteRounds(answer.GetAuction()), IsUndecided: answer.GetUndecided(), client: c}
+	found.IsKeyLost = answer.GetAuction().GetKeyLost()
 	err := c.verifyAnswer(ctx, gateway, func(chain *network.Chain) (err error) {
 		// Each bid of a halted or closed auction fetches the same records.
 		if known != nil && slices.EqualFunc(known.Records, answer.GetExcerpts(), func(a proof.HexBytes, b []byte) bool { return bytes.Equal(a, b) }) {
@@ -213,7 +218,7 @@ func (c *Client) fetchAuctionPage(ctx context.Context, request *tuvalov1.ListAuc
 		}
 		var reader convert.Reader
 		page := convert.Map(response.Msg.GetAuctions(), func(summary *tuvalov1.AuctionSummary) ListedAuction {
-			return ListedAuction{reader.ReadAuctionSummary(summary), summary.GetHalted(), readIncompleteRounds(summary)}
+			return ListedAuction{reader.ReadAuctionSummary(summary), summary.GetHalted(), readIncompleteRounds(summary), summary.GetKeyLost()}
 		})
 		previous := request.GetAfterNumber()
 		for _, summary := range page {
@@ -236,8 +241,9 @@ func (a *Auction) WaitChange(ctx context.Context) (*Auction, error) {
 	if !a.IsPending() {
 		return a, nil
 	}
-	release := a.waitPollable(ctx)
-	defer release()
+	if !a.IsKeyLost {
+		defer a.waitPollable(ctx)()
+	}
 	// The verified history shows that the auction exists, so no subset of the gateways may deny it.
 	plan := callPlan{dueAt: a.client.genesis.GetTriggerTime(a.ChangeDeadline), refusalCount: math.MaxInt}
 	return a.client.fetchAuction(ctx, plan, &tuvalov1.GetAuctionRequest{Name: a.Name, KnownVersion: a.Version}, a)
@@ -279,7 +285,7 @@ func (a *Auction) WaitProof(ctx context.Context) (*Auction, error) {
 		return opened, markInvalid(err)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("get the proof of auction %q: %w", a.Name, err)
+		return nil, fmt.Errorf("get the proof of auction %q: %w", a.Name, markKeyLost(err))
 	}
 	return &Auction{Auction: opened, IncompleteClosingRounds: locked.IncompleteClosingRounds, client: c}, nil
 }
@@ -304,7 +310,7 @@ func (a *Auction) WaitRelease(ctx context.Context) (network.Release, error) {
 		return release, markInvalid(locked.VerifyRelease(c.GetChain().ID, &release))
 	})
 	if err != nil {
-		return release, fmt.Errorf("get the release of auction %q: %w", a.Name, err)
+		return release, fmt.Errorf("get the release of auction %q: %w", a.Name, markKeyLost(err))
 	}
 	return release, nil
 }

@@ -54,6 +54,9 @@ var (
 	ErrNotSent = errors.New("bid not sent")
 	// ErrExpired marks a request about a round whose bids are past their retention.
 	ErrExpired = errors.New("bids past their retention")
+	// ErrAuctionKeyLost ends a wait for an auction that cannot open: the committee that had its key was lost,
+	// or its shares are erased and no node has its release.
+	ErrAuctionKeyLost = errors.New("auction key lost")
 	// ErrInvalidAnswer marks a node's answer that failed verification. It is
 	// returned only if no other node gave a valid one in time.
 	ErrInvalidAnswer = errors.New("invalid answer")
@@ -180,12 +183,22 @@ func decodeAnswer[Message, Value any](read func(*convert.Reader, Message) Value,
 	return value, markInvalid(reader.Err)
 }
 
-// markExpired wraps the gateways' refusal to read a round in ErrExpired or ErrIncomplete.
+// markExpired wraps the gateways' refusal to read a round in ErrExpired, ErrIncomplete or ErrAuctionKeyLost.
 func markExpired(err error) error {
-	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+	if hasDetail(err, &tuvalov1.AuctionKeyLost{}) {
+		return markKeyLost(err)
+	} else if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return fmt.Errorf("%w: %w", ErrExpired, err)
 	}
 	return markIncomplete(err)
+}
+
+// markKeyLost wraps the gateways' refusal to wait for an auction in ErrAuctionKeyLost.
+func markKeyLost(err error) error {
+	if hasDetail(err, &tuvalov1.AuctionKeyLost{}) && !errors.Is(err, ErrAuctionKeyLost) {
+		return fmt.Errorf("%w: %w", ErrAuctionKeyLost, err)
+	}
+	return err
 }
 
 // explainTimeout adds the last failure of a node to the reason why ctx ended.

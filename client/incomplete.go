@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,14 +20,16 @@ var ErrIncomplete = errors.New("incomplete round")
 
 // markIncomplete wraps the gateways' refusal of such a round in ErrIncomplete.
 func markIncomplete(err error) error {
-	if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
-		for _, detail := range refusal.Details() {
-			if detail.Type() == string(proto.MessageName(&tuvalov1.IncompleteRounds{})) {
-				return fmt.Errorf("%w: %w", ErrIncomplete, err)
-			}
-		}
+	if hasDetail(err, &tuvalov1.IncompleteRounds{}) {
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	return err
+}
+
+// hasDetail reports whether err is a node's refusal with a detail of message's type.
+func hasDetail(err error, message proto.Message) bool {
+	refusal, isRefusal := errors.AsType[*connect.Error](err)
+	return isRefusal && slices.ContainsFunc(refusal.Details(), func(detail *connect.ErrorDetail) bool { return detail.Type() == string(proto.MessageName(message)) })
 }
 
 // warnOfIncompleteRounds tells a trader that it has bid in marked rounds, at most once a second.

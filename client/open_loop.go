@@ -173,9 +173,7 @@ func (o *opening) run(parent context.Context, lastError error, deliver func(*Ear
 	o.unwatched = slices.Clone(o.gateways)
 	o.startWatches(ctx)
 	o.tasks.Go(func() { o.checkClock(ctx) })
-	if o.scope.auction == nil {
-		o.tasks.Go(func() { o.supplyOverdueRelease(ctx) })
-	}
+	o.tasks.Go(func() { o.supplyOverdueRelease(ctx) })
 	if err := o.handleEvents(ctx, func() bool { return o.canDeliver() || o.canSuspend() }); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 
 // The keypers may release a round and then lose their links to all other nodes, while this client still reaches
 // them. It then passes the release to the gateways, after which the round opens as usual, for every client.
+// An auction does the same, with the numbers of locks in the place of rounds.
 const (
 	// supplyDelay after its trigger time, a gateway has had time to fetch a release through the registry.
 	supplyDelay = time.Second
@@ -32,8 +33,12 @@ const (
 
 // supplyOverdueRelease runs until ctx ends. Only the oldest round of OpenRounds asks, also for its successors.
 func (o *opening) supplyOverdueRelease(ctx context.Context) {
+	last := o.target.Round
+	if o.scope.auction != nil {
+		last = network.Round(o.scope.auction.LockNumber)
+	}
 	// A round of a replay or a backlog gets the time of a few round trips.
-	first, delay := o.target.Round, max(o.estimateTimeUntilDue()+supplyDelay, 2*hedgeDelay)
+	first, delay := last, max(o.estimateTimeUntilDue()+supplyDelay, 2*hedgeDelay)
 	for ; wakeup.Sleep(ctx, delay) && !o.verifier.hasRelease(); delay = hedgeDelay {
 		for hasAdvanced := o.throttle.isOldest(); hasAdvanced; {
 			releases := o.fetchKeyperReleases(ctx, first)
@@ -41,20 +46,24 @@ func (o *opening) supplyOverdueRelease(ctx context.Context) {
 				break
 			}
 			// The gateways serve releases in order, so they may need earlier ones too.
-			next := min(cmp.Or(o.supplyReleases(ctx, releases), o.target.Round), o.target.Round)
+			next := min(cmp.Or(o.supplyReleases(ctx, releases), last), last)
 			first, hasAdvanced = next, next > first
 		}
 	}
 }
 
-// fetchKeyperReleases returns verified releases from first on, or none after supplyTimeout.
+// fetchKeyperReleases returns releases from first on, or none after supplyTimeout.
 func (o *opening) fetchKeyperReleases(ctx context.Context, first network.Round) []network.Release {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, supplyTimeout)
 	defer cancel()
 	c := o.exchange.client
-	entry, err := c.fetchScheduleEntry(ctx, first)
+	round, readReleases := first, c.readFirstReleases
+	if o.scope.auction != nil {
+		round, readReleases = o.keyRound, o.readLockRelease
+	}
+	entry, err := c.fetchScheduleEntry(ctx, round)
 	if err != nil {
 		return nil
 	}
@@ -63,7 +72,7 @@ func (o *opening) fetchKeyperReleases(ctx context.Context, first network.Round) 
 	results := make(chan []network.Release, supplyKeyperCount)
 	for _, index := range rand.Perm(len(keypers))[:min(len(keypers), supplyKeyperCount)] {
 		calls.Go(func() {
-			if releases, err := c.readFirstReleases(ctx, c.nodes.getEndpoint(keypers[index]), entry, first); err == nil {
+			if releases, err := readReleases(ctx, c.nodes.getEndpoint(keypers[index]), entry, first); err == nil {
 				results <- releases
 			}
 		})
@@ -102,12 +111,25 @@ func (c *Client) readFirstReleases(ctx context.Context, keyper *endpoint, entry 
 	return releases, proof.VerifyReleases(c.GetChain(), entry, releases)
 }
 
+// readLockRelease verifies only the release of the opening's own auction. The gateways verify that of an earlier lock.
+func (o *opening) readLockRelease(ctx context.Context, keyper *endpoint, _ *network.ScheduleEntry, lock network.Round) ([]network.Release, error) {
+	response, err := keyper.auctionProofs.GetAuctionProof(ctx, connect.NewRequest(&tuvalov1.GetAuctionProofRequest{LockNumber: uint64(lock), OnlyRelease: true}))
+	if err != nil {
+		return nil, err
+	}
+	release, err := decodeAnswer((*convert.Reader).ReadRelease, response.Msg.GetProof().GetRelease())
+	if err == nil && uint64(lock) == o.scope.auction.LockNumber {
+		err = o.scope.auction.VerifyRelease(o.exchange.client.GetChain().ID, &release)
+	}
+	return []network.Release{release}, err
+}
+
 // supplyReleases returns the first round that the most advanced gateway still lacks, or 0. It reports
 // no error, because the watches show whether a gateway has taken the releases.
 func (o *opening) supplyReleases(ctx context.Context, releases []network.Release) network.Round {
 	ctx, cancel := context.WithTimeout(ctx, supplyTimeout)
 	defer cancel()
-	message := &tuvalov1.SupplyReleasesRequest{Releases: convert.Map(releases, convert.EncodeRelease)}
+	message := &tuvalov1.SupplyReleasesRequest{Releases: convert.Map(releases, convert.EncodeRelease), AuctionLocks: o.scope.auction != nil}
 	var calls sync.WaitGroup
 	gateways := o.exchange.client.nodes.getMembers(network.RoleGateway)
 	missingRounds := make([]network.Round, len(gateways))

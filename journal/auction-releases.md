@@ -70,9 +70,6 @@ The opening starts at the lock, since only that fixes the closing rounds. So sea
 A closing round and a round share their number. A verifier that compared an auction's receipt with that round's export would convict the gateway of dropping a bid.
 So a saved receipt or inclusion proof has `auction_identity`, which its signature covers in place of the market ID, and each identity's statements are compared only with each other.
 
-## Not done
+## Added later
 
-A removed keyper hands over its late attestations of rounds at the public listener. It does not for locks. Its committee retires only once
-a threshold of its attestations is archived, so each proof is complete, but it may list fewer later signers.
-
-A client that reaches the keypers while no gateway does can pass a round's release on. It cannot for an auction, because keypers serve no lock to clients. The relay through the registry covers both.
+The handover of a removed keyper's attestations and a client's supply of a release first ran only for rounds. [They now run for locks too.](bugs/removed-keyper-never-signed-auction-keys.md)

@@ -196,7 +196,7 @@ func exportAuctions(ctx context.Context, connection *client.Client, opener Opene
 				return exported.setHistory(kindCancellation)
 			}
 			opened, err := opener.OpenAuction(ctx, auction.Name)
-			if errors.Is(err, client.ErrExpired) {
+			if errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrAuctionKeyLost) {
 				// Nothing brings the bids back, and to stop here would keep all later rounds from the archive.
 				return exported.setHistory(kindLoss)
 			} else if err != nil {

@@ -197,6 +197,8 @@ func newAuctionListCommand() *cobra.Command {
 			opening := formatTime(s.genesis.GetTriggerTime(summary.OpeningRound))
 			if summary.Status == proof.AuctionCancelled {
 				opening = "never"
+			} else if summary.IsKeyLost {
+				opening = "never: its key is lost"
 			}
 			err = cmp.Or(err, printResult(command, summary, "%s\t%s\t%s\t%s",
 				summary.Name, auction.DescribeStatus(summary.Status, summary.IsHalted), formatTime(s.genesis.GetTriggerTime(summary.GetClosingRound())), opening))
@@ -221,6 +223,10 @@ func newAuctionGetCommand() *cobra.Command {
 			return err
 		}
 		warnOfIncompleteAuction(command, &found.AuctionSummary, found.IncompleteClosingRounds)
+		if found.IsKeyLost {
+			return cmp.Or(s.printAuction(found.Auction), fmt.Errorf(
+				"%w: auction %s cannot open, because its committee or its release was lost; see \"Lost auction keys\" in the recovery guide", client.ErrAuctionKeyLost, found.Name))
+		}
 		if found.Status == proof.AuctionLocked && time.Now().After(s.genesis.GetTriggerTime(found.OpeningRound)) {
 			ctx, cancel := withTimeout(s.ctx, auctionProofTimeout)
 			defer cancel()

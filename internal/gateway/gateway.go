@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/api"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
@@ -31,6 +32,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -50,6 +52,8 @@ type gateway struct {
 	releaser     *releasedriver.Releaser
 	locks        *releaseseries.Locks
 	lockReleaser *releasedriver.Releaser
+	// roundArchive is nil in a named market.
+	roundArchive *archive.Archive
 	group        *replication.Group
 	witness      *witness.Client
 	store        *segment.Store
@@ -88,6 +92,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	if g.lockReleaser, err = releasedriver.New(releasedriver.NewLockConfig(nodeRuntime, g.follower, g.locks)); err != nil {
 		return err
 	}
+	g.auctions.KeepCommittees(func() auction.LockNumber { return auction.LockNumber(g.lockReleaser.GetDurableThrough()) }, g.follower.KeepKeypers)
 	if err := g.openStore(); err != nil {
 		return err
 	}
@@ -222,7 +227,7 @@ func (g *gateway) registerAPI() {
 	api.Register(g.runtime, api.Config{
 		Follower: g.follower, Releaser: g.releaser, Group: g.group, Log: g.log, Trees: g.trees, Admitter: g.admitter, Opener: g.opener,
 		Anchors: g.anchors, Proofs: g.newProofSource(), Barrier: g.barrier, GetRegistryTime: g.clock.GetTime,
-		Auctions: g.catalog, AuctionLog: g.auctions, GetReleasedLock: g.lockReleaser.GetReleasedThrough,
+		Auctions: g.catalog, AuctionLog: g.auctions, LockReleaser: g.lockReleaser,
 	})
 	api.RegisterAuctionProofs(g.runtime, g.locks, g.lockReleaser, g.newLockProofSource())
 	if !g.runtime.Config.Gateway.ServeDrand {

@@ -36,7 +36,7 @@ func (g *gateway) newProofSource() consistency.ProofSource {
 		return 0
 	})
 	g.runtime.OnStatus(g.fillProofStatus)
-	g.runtime.Public.Handle(peerpbconnect.NewHandoverServiceHandler(archive.NewHandoverService(local, g.runtime.Env.Now), node.HandlerOptions))
+	g.roundArchive = local
 	return g.barrier.WrapProofSource(local, 0)
 }
 
@@ -49,12 +49,15 @@ func (g *gateway) fillProofStatus(status *tuvalov1.NodeStatus) {
 	}
 }
 
-// newLockProofSource is newProofSource for the locks of auctions.
+// newLockProofSource is newProofSource for the locks of auctions, and must follow it.
 func (g *gateway) newLockProofSource() consistency.ProofSource {
 	if !g.runtime.Chain.IsDefaultMarket() {
 		return g.newRemoteProofs(g.lockReleaser, archive.FetchLockProof)
 	}
 	local := g.startArchive(g.locks.WrapHost(g.runtime.GetHost()), g.lockReleaser, g.log.GetLockAttestations(), bidlog.LockKeyOffset)
+	g.runtime.Public.Handle(peerpbconnect.NewHandoverServiceHandler(archive.NewHandoverService(archive.HandoverConfig{
+		Rounds: g.roundArchive, Locks: local, Auctions: g.auctions.Copy, ListKeptRosters: g.follower.ListKeptRosters, Now: g.runtime.Env.Now,
+	}), node.HandlerOptions))
 	return g.barrier.WrapProofSource(local, bidlog.LockKeyOffset)
 }
 
@@ -70,7 +73,7 @@ func (g *gateway) startArchive(host node.Host, releaser *releasedriver.Releaser,
 	series := releaser.GetSeries()
 	local := archive.New(archive.Config{
 		Log: log, Releases: releaser, Schedule: series, Rosters: g.follower, AttestationID: series.AttestationID, BatchSize: series.BatchSize,
-		IsLeader: g.group.IsLeader, IsConnected: host.Mesh.IsConnected, Logger: host.Log,
+		GetLost: releaser.GetLost, IsLeader: g.group.IsLeader, IsConnected: host.Mesh.IsConnected, Logger: host.Log,
 	})
 	releaser.HandleAttestations(local.AddAttestations)
 	releaser.HandleArchiveChecks(func(ctx context.Context, round network.Round) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 )
@@ -55,6 +56,9 @@ func Setup(runtime *node.Runtime) error {
 	if err != nil {
 		return err
 	}
+	auctions.KeepCommittees(func() auction.LockNumber { return auction.LockNumber(locks.releases.GetDurableThrough()) }, source.KeepKeypers)
+	auctionlog.ServeApprovals(auctions, runtime.Keys.Identity, runtime.Config.Keyper.TakeOverAuctions)
+	releases.RegisterHandover(locks.releases, auctions)
 	// No task runs before Setup returns, so the cycle can be closed here.
 	shares.secretSource, err = epochkeys.New(epochkeys.Config{
 		Host: runtime.GetHost(), Data: runtime.Data, Keys: runtime.Keys, Schedule: source, Releases: releases,

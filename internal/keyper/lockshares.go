@@ -36,6 +36,10 @@ func openLockShares(runtime *node.Runtime, follower *registrysync.Follower, auct
 	config := releasedriver.NewLockConfig(runtime, follower, locks)
 	s := &lockShares{shareStore: newShareStore(config.Host, store), host: config.Host, locks: locks}
 	s.readShare = func(_ *network.ScheduleEntry, number network.Round) ([]byte, error) {
+		// After a takeover, the lock may not have this committee's votes.
+		if locks.GetErased().Contains(number) {
+			return nil, keystore.ErrNotFound
+		}
 		due, _ := follower.GetTrigger()
 		return store.ReadLock(due, locks.GetLock(number))
 	}

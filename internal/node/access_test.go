@@ -54,7 +54,7 @@ var serviceRules = map[string]routeRule{
 	"GrantService":         {anyone, []network.Role{network.RoleGateway}},
 	"ProofService":         {anyone, []network.Role{network.RoleGateway}},
 	"AuctionService":       {anyone, []network.Role{network.RoleGateway}},
-	"AuctionProofService":  {anyone, []network.Role{network.RoleGateway}},
+	"AuctionProofService":  {anyone, []network.Role{network.RoleKeyper, network.RoleGateway}},
 	"ConsumerService":      {exchangeOnly, []network.Role{network.RoleGateway}},
 	"ExchangeService":      {exchangeOnly, []network.Role{network.RoleGateway}},
 	"CredentialService":    {exchangeOnly, []network.Role{network.RoleGateway}},

@@ -40,11 +40,19 @@ type Config struct {
 
 	LogLevel slog.Level `toml:"log_level"`
 
+	Keyper   KeyperConfig   `toml:"keyper,omitempty"`
 	Registry RegistryConfig `toml:"registry,omitempty"`
 	Gateway  GatewayConfig  `toml:"gateway,omitempty"`
 
 	// Bootstrap is the --bootstrap flag of a registry node or gateway.
 	Bootstrap bool `toml:"-"`
+}
+
+// KeyperConfig is the [keyper] section.
+type KeyperConfig struct {
+	// TakeOverAuctions is a roster version. It approves that the keypers of that roster continue the auction log without an earlier
+	// committee that has lost its keys. The auctions whose keys only such a committee has then never open. 0 approves nothing.
+	TakeOverAuctions uint64 `toml:"take_over_auctions,omitempty"`
 }
 
 // RegistryConfig is the [registry] section. A zero value selects the default.

@@ -25,6 +25,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releaseseries"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry/sequencer"
@@ -67,6 +68,7 @@ type server struct {
 	// boardCopyResults has the last result of copyBoard for each epoch whose board the log lacks.
 	boardCopyResults atomic.Pointer[map[uint64]error]
 	boardCopyDue     chan struct{}
+	peerLevels       *peerLevels
 	// remoteKeypers holds the keypers of the other registry nodes, while this one leads and reaches too few.
 	remoteKeypers atomic.Pointer[keyperRoutes]
 }
@@ -89,6 +91,8 @@ func Setup(runtime *node.Runtime) error {
 	}
 	relay := newKeyperRelay(s)
 	s.auctions.SetCaller(relay)
+	s.peerLevels = newPeerLevels(runtime.Mesh)
+	s.auctions.KeepCommittees(func() auction.LockNumber { return auction.LockNumber(s.releasedLock.Load()) }, source.KeepKeypers)
 	s.current, s.boardCopyDue = make(chan struct{}), make(chan struct{}, 1)
 	// A replica that reports itself caught up must already serve every roster and entry that it has applied.
 	if s.machine, err = newMachine(runtime.Chain, s.publishSchedule); err != nil {
@@ -143,6 +147,7 @@ func Setup(runtime *node.Runtime) error {
 		Host: runtime.GetHost(), Key: runtime.Keys.Identity, Auctions: s.auctions, Follower: source, Group: s.group,
 		Caller: relay, Keypers: quorum.NewRelayedClient(runtime, source, relay),
 		ReadClock: s.clock.readTimeAndRound, ListSharings: s.listSharings, RequestKey: s.requestLongTermKey, IsRevoked: generations.IsCredentialRevoked,
+		RecordsErasures: s.recordsErasures, CheckPeersUpgraded: func() error { return s.checkPeersUpgraded(network.Roles...) },
 	})
 	source.SetSource(s)
 	s.publishSchedule()

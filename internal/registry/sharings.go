@@ -45,6 +45,11 @@ func (s *server) planSharing(planner *schedule.Planner, observation schedule.Obs
 		return nil, true
 	}
 	sharings := s.readSharings()
+	if s.recordsErasures() {
+		// A board outlasts its locks until the log has their erasure. Without both, a lost release would stop all later ones.
+		s.auctions.View(func(state *auction.State) { sharings = state.GetSharings(0) })
+	}
+	planner.HasUpgradedKeypers = s.checkPeersUpgraded(network.RoleKeyper) == nil
 	return readState(s.machine, func(state *schedule.State) []*peerpb.RegistryCommand {
 		var command *peerpb.RegistryCommand
 		if command, isIdle = planner.PlanSharing(state, sharings, observation); command == nil {

@@ -169,7 +169,9 @@ type AuctionSummary struct {
 	// Those of `closing_rounds` that may lack acknowledged bids, because the gateways were recovered. Submit your bids again.
 	IncompleteClosingRounds []uint64 `protobuf:"varint,11,rep,packed,name=incomplete_closing_rounds,json=incompleteClosingRounds,proto3" json:"incomplete_closing_rounds,omitempty"`
 	// The last command is a halt, so the auction takes no bids. Unlike the status, this outlasts the lock.
-	Halted        bool `protobuf:"varint,12,opt,name=halted,proto3" json:"halted,omitempty"`
+	Halted bool `protobuf:"varint,12,opt,name=halted,proto3" json:"halted,omitempty"`
+	// The auction takes no bids and cannot open. See AuctionKeyLost.
+	KeyLost       bool `protobuf:"varint,13,opt,name=key_lost,json=keyLost,proto3" json:"key_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,51 @@ func (x *AuctionSummary) GetHalted() bool {
 	return false
 }
 
+func (x *AuctionSummary) GetKeyLost() bool {
+	if x != nil {
+		return x.KeyLost
+	}
+	return false
+}
+
+// The detail of the FAILED_PRECONDITION that ends a wait for an auction which cannot open. Either the committee that had its key was
+// lost and given up, or its shares are erased and no connected node has its release. A node that returns with the release undoes the latter.
+type AuctionKeyLost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuctionKeyLost) Reset() {
+	*x = AuctionKeyLost{}
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuctionKeyLost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuctionKeyLost) ProtoMessage() {}
+
+func (x *AuctionKeyLost) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuctionKeyLost.ProtoReflect.Descriptor instead.
+func (*AuctionKeyLost) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{1}
+}
+
 type AuctionTerms struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	EarliestRound uint64                 `protobuf:"varint,1,opt,name=earliest_round,json=earliestRound,proto3" json:"earliest_round,omitempty"`
@@ -300,7 +347,7 @@ type AuctionTerms struct {
 
 func (x *AuctionTerms) Reset() {
 	*x = AuctionTerms{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[1]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +359,7 @@ func (x *AuctionTerms) String() string {
 func (*AuctionTerms) ProtoMessage() {}
 
 func (x *AuctionTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[1]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +372,7 @@ func (x *AuctionTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionTerms.ProtoReflect.Descriptor instead.
 func (*AuctionTerms) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{1}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AuctionTerms) GetEarliestRound() uint64 {
@@ -367,7 +414,7 @@ type AuctionPermissions struct {
 
 func (x *AuctionPermissions) Reset() {
 	*x = AuctionPermissions{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[2]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +426,7 @@ func (x *AuctionPermissions) String() string {
 func (*AuctionPermissions) ProtoMessage() {}
 
 func (x *AuctionPermissions) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[2]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +439,7 @@ func (x *AuctionPermissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionPermissions.ProtoReflect.Descriptor instead.
 func (*AuctionPermissions) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AuctionPermissions) GetPostpone() bool {
@@ -426,7 +473,7 @@ type SubmitAuctionCommandRequest struct {
 
 func (x *SubmitAuctionCommandRequest) Reset() {
 	*x = SubmitAuctionCommandRequest{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[3]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +485,7 @@ func (x *SubmitAuctionCommandRequest) String() string {
 func (*SubmitAuctionCommandRequest) ProtoMessage() {}
 
 func (x *SubmitAuctionCommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[3]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +498,7 @@ func (x *SubmitAuctionCommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAuctionCommandRequest.ProtoReflect.Descriptor instead.
 func (*SubmitAuctionCommandRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitAuctionCommandRequest) GetCommand() []byte {
@@ -473,7 +520,7 @@ type SubmitAuctionCommandResponse struct {
 
 func (x *SubmitAuctionCommandResponse) Reset() {
 	*x = SubmitAuctionCommandResponse{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +532,7 @@ func (x *SubmitAuctionCommandResponse) String() string {
 func (*SubmitAuctionCommandResponse) ProtoMessage() {}
 
 func (x *SubmitAuctionCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +545,7 @@ func (x *SubmitAuctionCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitAuctionCommandResponse.ProtoReflect.Descriptor instead.
 func (*SubmitAuctionCommandResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubmitAuctionCommandResponse) GetExcerpts() [][]byte {
@@ -526,7 +573,7 @@ type AuctionRefusal struct {
 
 func (x *AuctionRefusal) Reset() {
 	*x = AuctionRefusal{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +585,7 @@ func (x *AuctionRefusal) String() string {
 func (*AuctionRefusal) ProtoMessage() {}
 
 func (x *AuctionRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +598,7 @@ func (x *AuctionRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionRefusal.ProtoReflect.Descriptor instead.
 func (*AuctionRefusal) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuctionRefusal) GetReason() AuctionRefusalReason {
@@ -581,7 +628,7 @@ type GetAuctionRequest struct {
 
 func (x *GetAuctionRequest) Reset() {
 	*x = GetAuctionRequest{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +640,7 @@ func (x *GetAuctionRequest) String() string {
 func (*GetAuctionRequest) ProtoMessage() {}
 
 func (x *GetAuctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +653,7 @@ func (x *GetAuctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuctionRequest.ProtoReflect.Descriptor instead.
 func (*GetAuctionRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetAuctionRequest) GetName() string {
@@ -646,7 +693,7 @@ type GetAuctionResponse struct {
 
 func (x *GetAuctionResponse) Reset() {
 	*x = GetAuctionResponse{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +705,7 @@ func (x *GetAuctionResponse) String() string {
 func (*GetAuctionResponse) ProtoMessage() {}
 
 func (x *GetAuctionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +718,7 @@ func (x *GetAuctionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuctionResponse.ProtoReflect.Descriptor instead.
 func (*GetAuctionResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetAuctionResponse) GetAuction() *AuctionSummary {
@@ -716,7 +763,7 @@ type ListAuctionsRequest struct {
 
 func (x *ListAuctionsRequest) Reset() {
 	*x = ListAuctionsRequest{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +775,7 @@ func (x *ListAuctionsRequest) String() string {
 func (*ListAuctionsRequest) ProtoMessage() {}
 
 func (x *ListAuctionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +788,7 @@ func (x *ListAuctionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuctionsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuctionsRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListAuctionsRequest) GetAfterNumber() uint64 {
@@ -777,7 +824,7 @@ type ListAuctionsResponse struct {
 
 func (x *ListAuctionsResponse) Reset() {
 	*x = ListAuctionsResponse{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +836,7 @@ func (x *ListAuctionsResponse) String() string {
 func (*ListAuctionsResponse) ProtoMessage() {}
 
 func (x *ListAuctionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +849,7 @@ func (x *ListAuctionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuctionsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuctionsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListAuctionsResponse) GetAuctions() []*AuctionSummary {
@@ -827,7 +874,7 @@ type GetAuctionKeyRequest struct {
 
 func (x *GetAuctionKeyRequest) Reset() {
 	*x = GetAuctionKeyRequest{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +886,7 @@ func (x *GetAuctionKeyRequest) String() string {
 func (*GetAuctionKeyRequest) ProtoMessage() {}
 
 func (x *GetAuctionKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +899,7 @@ func (x *GetAuctionKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuctionKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetAuctionKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{11}
 }
 
 type GetAuctionKeyResponse struct {
@@ -864,7 +911,7 @@ type GetAuctionKeyResponse struct {
 
 func (x *GetAuctionKeyResponse) Reset() {
 	*x = GetAuctionKeyResponse{}
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +923,7 @@ func (x *GetAuctionKeyResponse) String() string {
 func (*GetAuctionKeyResponse) ProtoMessage() {}
 
 func (x *GetAuctionKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_auction_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_auction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +936,7 @@ func (x *GetAuctionKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuctionKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetAuctionKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_v1_auction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetAuctionKeyResponse) GetPublicKey() []byte {
@@ -903,7 +950,7 @@ var File_tuvalo_v1_auction_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_auction_proto_rawDesc = "" +
 	"\n" +
-	"\x17tuvalo/v1/auction.proto\x12\ttuvalo.v1\"\xb3\x03\n" +
+	"\x17tuvalo/v1/auction.proto\x12\ttuvalo.v1\"\xce\x03\n" +
 	"\x0eAuctionSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
@@ -919,7 +966,9 @@ const file_tuvalo_v1_auction_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"lockNumber\x12:\n" +
 	"\x19incomplete_closing_rounds\x18\v \x03(\x04R\x17incompleteClosingRounds\x12\x16\n" +
-	"\x06halted\x18\f \x01(\bR\x06halted\"\xda\x01\n" +
+	"\x06halted\x18\f \x01(\bR\x06halted\x12\x19\n" +
+	"\bkey_lost\x18\r \x01(\bR\akeyLost\"\x10\n" +
+	"\x0eAuctionKeyLost\"\xda\x01\n" +
 	"\fAuctionTerms\x12%\n" +
 	"\x0eearliest_round\x18\x01 \x01(\x04R\rearliestRound\x12!\n" +
 	"\flatest_round\x18\x02 \x01(\x04R\vlatestRound\x12@\n" +
@@ -993,40 +1042,41 @@ func file_tuvalo_v1_auction_proto_rawDescGZIP() []byte {
 }
 
 var file_tuvalo_v1_auction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tuvalo_v1_auction_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tuvalo_v1_auction_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tuvalo_v1_auction_proto_goTypes = []any{
 	(AuctionStatus)(0),                   // 0: tuvalo.v1.AuctionStatus
 	(AuctionRefusalReason)(0),            // 1: tuvalo.v1.AuctionRefusalReason
 	(*AuctionSummary)(nil),               // 2: tuvalo.v1.AuctionSummary
-	(*AuctionTerms)(nil),                 // 3: tuvalo.v1.AuctionTerms
-	(*AuctionPermissions)(nil),           // 4: tuvalo.v1.AuctionPermissions
-	(*SubmitAuctionCommandRequest)(nil),  // 5: tuvalo.v1.SubmitAuctionCommandRequest
-	(*SubmitAuctionCommandResponse)(nil), // 6: tuvalo.v1.SubmitAuctionCommandResponse
-	(*AuctionRefusal)(nil),               // 7: tuvalo.v1.AuctionRefusal
-	(*GetAuctionRequest)(nil),            // 8: tuvalo.v1.GetAuctionRequest
-	(*GetAuctionResponse)(nil),           // 9: tuvalo.v1.GetAuctionResponse
-	(*ListAuctionsRequest)(nil),          // 10: tuvalo.v1.ListAuctionsRequest
-	(*ListAuctionsResponse)(nil),         // 11: tuvalo.v1.ListAuctionsResponse
-	(*GetAuctionKeyRequest)(nil),         // 12: tuvalo.v1.GetAuctionKeyRequest
-	(*GetAuctionKeyResponse)(nil),        // 13: tuvalo.v1.GetAuctionKeyResponse
+	(*AuctionKeyLost)(nil),               // 3: tuvalo.v1.AuctionKeyLost
+	(*AuctionTerms)(nil),                 // 4: tuvalo.v1.AuctionTerms
+	(*AuctionPermissions)(nil),           // 5: tuvalo.v1.AuctionPermissions
+	(*SubmitAuctionCommandRequest)(nil),  // 6: tuvalo.v1.SubmitAuctionCommandRequest
+	(*SubmitAuctionCommandResponse)(nil), // 7: tuvalo.v1.SubmitAuctionCommandResponse
+	(*AuctionRefusal)(nil),               // 8: tuvalo.v1.AuctionRefusal
+	(*GetAuctionRequest)(nil),            // 9: tuvalo.v1.GetAuctionRequest
+	(*GetAuctionResponse)(nil),           // 10: tuvalo.v1.GetAuctionResponse
+	(*ListAuctionsRequest)(nil),          // 11: tuvalo.v1.ListAuctionsRequest
+	(*ListAuctionsResponse)(nil),         // 12: tuvalo.v1.ListAuctionsResponse
+	(*GetAuctionKeyRequest)(nil),         // 13: tuvalo.v1.GetAuctionKeyRequest
+	(*GetAuctionKeyResponse)(nil),        // 14: tuvalo.v1.GetAuctionKeyResponse
 }
 var file_tuvalo_v1_auction_proto_depIdxs = []int32{
-	3,  // 0: tuvalo.v1.AuctionSummary.terms:type_name -> tuvalo.v1.AuctionTerms
+	4,  // 0: tuvalo.v1.AuctionSummary.terms:type_name -> tuvalo.v1.AuctionTerms
 	0,  // 1: tuvalo.v1.AuctionSummary.status:type_name -> tuvalo.v1.AuctionStatus
-	4,  // 2: tuvalo.v1.AuctionTerms.before_close:type_name -> tuvalo.v1.AuctionPermissions
-	4,  // 3: tuvalo.v1.AuctionTerms.after_close:type_name -> tuvalo.v1.AuctionPermissions
-	7,  // 4: tuvalo.v1.SubmitAuctionCommandResponse.refusal:type_name -> tuvalo.v1.AuctionRefusal
+	5,  // 2: tuvalo.v1.AuctionTerms.before_close:type_name -> tuvalo.v1.AuctionPermissions
+	5,  // 3: tuvalo.v1.AuctionTerms.after_close:type_name -> tuvalo.v1.AuctionPermissions
+	8,  // 4: tuvalo.v1.SubmitAuctionCommandResponse.refusal:type_name -> tuvalo.v1.AuctionRefusal
 	1,  // 5: tuvalo.v1.AuctionRefusal.reason:type_name -> tuvalo.v1.AuctionRefusalReason
 	2,  // 6: tuvalo.v1.GetAuctionResponse.auction:type_name -> tuvalo.v1.AuctionSummary
 	2,  // 7: tuvalo.v1.ListAuctionsResponse.auctions:type_name -> tuvalo.v1.AuctionSummary
-	5,  // 8: tuvalo.v1.AuctionService.SubmitAuctionCommand:input_type -> tuvalo.v1.SubmitAuctionCommandRequest
-	8,  // 9: tuvalo.v1.AuctionService.GetAuction:input_type -> tuvalo.v1.GetAuctionRequest
-	10, // 10: tuvalo.v1.AuctionService.ListAuctions:input_type -> tuvalo.v1.ListAuctionsRequest
-	12, // 11: tuvalo.v1.AuctionService.GetAuctionKey:input_type -> tuvalo.v1.GetAuctionKeyRequest
-	6,  // 12: tuvalo.v1.AuctionService.SubmitAuctionCommand:output_type -> tuvalo.v1.SubmitAuctionCommandResponse
-	9,  // 13: tuvalo.v1.AuctionService.GetAuction:output_type -> tuvalo.v1.GetAuctionResponse
-	11, // 14: tuvalo.v1.AuctionService.ListAuctions:output_type -> tuvalo.v1.ListAuctionsResponse
-	13, // 15: tuvalo.v1.AuctionService.GetAuctionKey:output_type -> tuvalo.v1.GetAuctionKeyResponse
+	6,  // 8: tuvalo.v1.AuctionService.SubmitAuctionCommand:input_type -> tuvalo.v1.SubmitAuctionCommandRequest
+	9,  // 9: tuvalo.v1.AuctionService.GetAuction:input_type -> tuvalo.v1.GetAuctionRequest
+	11, // 10: tuvalo.v1.AuctionService.ListAuctions:input_type -> tuvalo.v1.ListAuctionsRequest
+	13, // 11: tuvalo.v1.AuctionService.GetAuctionKey:input_type -> tuvalo.v1.GetAuctionKeyRequest
+	7,  // 12: tuvalo.v1.AuctionService.SubmitAuctionCommand:output_type -> tuvalo.v1.SubmitAuctionCommandResponse
+	10, // 13: tuvalo.v1.AuctionService.GetAuction:output_type -> tuvalo.v1.GetAuctionResponse
+	12, // 14: tuvalo.v1.AuctionService.ListAuctions:output_type -> tuvalo.v1.ListAuctionsResponse
+	14, // 15: tuvalo.v1.AuctionService.GetAuctionKey:output_type -> tuvalo.v1.GetAuctionKeyResponse
 	12, // [12:16] is the sub-list for method output_type
 	8,  // [8:12] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1045,7 +1095,7 @@ func file_tuvalo_v1_auction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_auction_proto_rawDesc), len(file_tuvalo_v1_auction_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -941,7 +941,9 @@ func (*SetRoundKeyResponse) Descriptor() ([]byte, []int) {
 type SupplyReleasesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of consecutive rounds. The request has at most 4 KiB, which holds 16.
-	Releases      []*Release `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
+	Releases []*Release `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
+	// The releases are those of auctions. Their rounds, and `first_missing_round`, are the numbers of locks.
+	AuctionLocks  bool `protobuf:"varint,2,opt,name=auction_locks,json=auctionLocks,proto3" json:"auction_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +983,13 @@ func (x *SupplyReleasesRequest) GetReleases() []*Release {
 		return x.Releases
 	}
 	return nil
+}
+
+func (x *SupplyReleasesRequest) GetAuctionLocks() bool {
+	if x != nil {
+		return x.AuctionLocks
+	}
+	return false
 }
 
 type SupplyReleasesResponse struct {
@@ -1100,9 +1109,10 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\x06values\x18\x01 \x01(\fR\x06values\"B\n" +
 	"\x12SetRoundKeyRequest\x12,\n" +
 	"\x05round\x18\x01 \x01(\v2\x16.tuvalo.v1.OpenerRoundR\x05round\"\x15\n" +
-	"\x13SetRoundKeyResponse\"G\n" +
+	"\x13SetRoundKeyResponse\"l\n" +
 	"\x15SupplyReleasesRequest\x12.\n" +
-	"\breleases\x18\x01 \x03(\v2\x12.tuvalo.v1.ReleaseR\breleases\"H\n" +
+	"\breleases\x18\x01 \x03(\v2\x12.tuvalo.v1.ReleaseR\breleases\x12#\n" +
+	"\rauction_locks\x18\x02 \x01(\bR\fauctionLocks\"H\n" +
 	"\x16SupplyReleasesResponse\x12.\n" +
 	"\x13first_missing_round\x18\x01 \x01(\x04R\x11firstMissingRound2\xeb\x02\n" +
 	"\x0eOpeningService\x12Q\n" +

@@ -15,6 +15,7 @@ type Auctions interface {
 	// WaitCurrent returns once FindByKey shows every change that was acknowledged before the call, and the bid log takes auctions' bids.
 	WaitCurrent(context.Context) error
 	FindByKey(network.Round) *auction.Auction
+	CheckKey(*auction.Auction) error
 }
 
 // findAuctions sets the Auction of each undecided bid for one, or refuses the bid. It precedes the queue, because the
@@ -40,11 +41,18 @@ func (a *Admitter) findAuctions(ctx context.Context, outcomes []Outcome) error {
 	return nil
 }
 
-// selectUnsuspended takes over the bids of halted and cancelled auctions, and returns the others.
+// selectUnsuspended takes over the bids of halted and cancelled auctions and of those without a key, and returns the others.
 func (b *batch) selectUnsuspended(ctx context.Context, outcomes []*Outcome) []*Outcome {
 	var halted, cancelled []*Outcome
 	outcomes = slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
+		var keyError error
+		if outcome.Auction != nil {
+			keyError = b.Auctions.CheckKey(outcome.Auction)
+		}
 		switch {
+		case keyError != nil:
+			outcome.Explanation, cancelled = keyError.Error(), append(cancelled, outcome)
+			return true
 		case outcome.Auction != nil && outcome.Auction.IsHalted:
 			halted = append(halted, outcome)
 		case outcome.Auction != nil && outcome.Auction.Status == auction.StatusCancelled:

@@ -29,6 +29,8 @@ func (a *laggingAuctions) WaitCurrent(context.Context) error {
 	return a.err
 }
 
+func (*laggingAuctions) CheckKey(*auction.Auction) error { return nil }
+
 func (a *laggingAuctions) FindByKey(key network.Round) *auction.Auction {
 	status, found := a.visible[key]
 	if !found {

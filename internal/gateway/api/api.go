@@ -28,7 +28,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Config holds the parts of a gateway. Register gives each handler only those that it uses.
@@ -44,8 +43,8 @@ type Config struct {
 	Barrier    *consistency.Barrier
 	Auctions   *auctions.Catalog
 	AuctionLog *auctionlog.Log
-	// GetReleasedLock returns the lock number through which the keys of auctions are released.
-	GetReleasedLock func() network.Round
+	// LockReleaser has the keys of auctions, by the numbers of their locks.
+	LockReleaser *releasedriver.Releaser
 	// Proofs serves only final proofs.
 	Proofs consistency.ProofSource
 	// GetRegistryTime decides the expiry of tokens and credentials, because this gateway's clock may be wrong.
@@ -101,7 +100,7 @@ func Register(runtime *node.Runtime, config Config) {
 		&traderService{log, barrier},
 		&cutoffService{log, time.Duration(genesis.EpochRounds) * genesis.GetPeriod()},
 	}
-	openings := &openingService{rounds: rounds, opener: config.Opener, releaser: config.Releaser, signer: signer, responses: responses}
+	openings := &openingService{rounds: rounds, opener: config.Opener, releaser: config.Releaser, lockReleaser: config.LockReleaser, signer: signer, responses: responses}
 
 	public, requireToken := runtime.Public, authorizer.requireToken
 	guard, strict := connect.WithInterceptors(interceptor), protolimit.StrictHandlerOption
@@ -115,7 +114,8 @@ func Register(runtime *node.Runtime, config Config) {
 	_, bulkOpenings := tuvalov1connect.NewOpeningServiceHandler(openings, node.BulkHandlerOptions, guard)
 	public.Handle(requireToken(tuvalov1connect.OpeningServiceGetPairingValuesProcedure, bulkOpenings))
 	auctionPrefix, auctionHandler := tuvalov1connect.NewAuctionServiceHandler(
-		&auctionService{log: config.AuctionLog, rounds: rounds, barrier: barrier, getActiveFormat: config.Group.GetActiveFormat, bidLog: log},
+		&auctionService{
+			getLostLocks: config.LockReleaser.GetLost, log: config.AuctionLog, rounds: rounds, barrier: barrier, getActiveFormat: config.Group.GetActiveFormat, bidLog: log},
 		node.HandlerOptions, strict, guard)
 	public.Handle(requireToken(auctionPrefix, auctionHandler))
 	public.Handle(tuvalov1connect.AuctionServiceGetAuctionProcedure, auctionHandler)
@@ -125,6 +125,6 @@ func Register(runtime *node.Runtime, config Config) {
 	livepage.Register(public, livepage.Config{
 		GetStatus: runtime.GetStatus, Schedule: follower.GetConfirmedSchedule(), Releases: config.Releaser, History: publicHistory{bids, proofs},
 		IsConnected: runtime.Mesh.IsConnected, ExplainRefusals: func() string { return explainRefusals(config.Group.GetStatus()) },
-		Auctions: config.AuctionLog, GetReleasedLock: config.GetReleasedLock,
+		Auctions: config.AuctionLog, HasLockRelease: config.LockReleaser.HasRelease,
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -51,6 +52,7 @@ type auctionService struct {
 	// getActiveFormat returns the data format of this market's bid log.
 	getActiveFormat func() uint32
 	bidLog          *bidlog.Log
+	getLostLocks    func() roundset.Set
 }
 
 // checkFormat precedes a creation, because the registry cannot see the version of a gateway that is down.
@@ -103,6 +105,12 @@ func (s *auctionService) GetAuction(ctx context.Context, request *connect.Reques
 			"the market has no auction %.80q yet, but a creation may be undecided until a threshold of the keypers and a registry leader are up", request.Msg.GetName()))
 	} else if err != nil {
 		return nil, err
+	}
+	// A lock that is due is awaited, because an archive records the loss with it.
+	if due, _ := s.rounds.follower.GetTrigger(); request.Msg.GetKnownVersion() >= current.Version && due.GetRound() < current.GetOpeningRound() {
+		if err := s.rounds.auctions.CheckKey(current); err != nil {
+			return nil, convertError(err)
+		}
 	}
 	current, err = s.rounds.auctions.WaitUntil(ctx, current.Number, func(next *auction.Auction) bool {
 		return !next.IsPending() || next.Version > request.Msg.GetKnownVersion()
@@ -214,8 +222,8 @@ func (s *auctionService) encodeSummary(current *auction.Auction) *tuvalov1.Aucti
 		ClosingRounds: convert.Map(current.ClosingRounds, encodeRound), OpeningRound: uint64(current.GetOpeningRound()),
 		IncompleteClosingRounds: convert.Map(setkey.SelectClosingRounds(current, s.barrier.GetIncompleteRounds()), encodeRound),
 	}
-	if current.Lock != nil {
-		summary.LockNumber = uint64(current.Lock.Number)
+	if summary.KeyLost = s.rounds.auctions.CheckKey(current) != nil; current.Lock != nil {
+		summary.LockNumber, summary.KeyLost = uint64(current.Lock.Number), s.getLostLocks().Contains(network.Round(current.Lock.Number))
 	}
 	return summary
 }

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/auctions"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/consistency"
@@ -27,6 +28,12 @@ func convertError(err error) error {
 	switch connectErr, ok := errors.AsType[*connect.Error](err); {
 	case ok:
 		return connectErr
+	case errors.Is(err, auction.ErrKeyLost):
+		refusal := connect.NewError(connect.CodeFailedPrecondition, err)
+		if detail, err := connect.NewErrorDetail(&tuvalov1.AuctionKeyLost{}); err == nil {
+			refusal.AddDetail(detail)
+		}
+		return refusal
 	case errors.Is(err, bidlog.ErrExpired), errors.Is(err, auctions.ErrCancelled):
 		code = connect.CodeFailedPrecondition
 	case errors.Is(err, registrysync.ErrBeforeSchedule), errors.Is(err, opening.ErrNoSuchBid), errors.Is(err, auction.ErrUnknown):

@@ -25,11 +25,12 @@ const maxRequestSealedBids = 1024
 
 // openingService serves the sealed bids and keys with which the exchange opens a round. It is served only behind requireToken.
 type openingService struct {
-	rounds    roundChecker
-	opener    *opening.Service
-	releaser  *releasedriver.Releaser
-	signer    *signer
-	responses responseLimits
+	rounds       roundChecker
+	opener       *opening.Service
+	releaser     *releasedriver.Releaser
+	lockReleaser *releasedriver.Releaser
+	signer       *signer
+	responses    responseLimits
 }
 
 func (s *openingService) WatchOpening(ctx context.Context, request *connect.Request[tuvalov1.WatchOpeningRequest],
@@ -162,11 +163,15 @@ func (s *openingService) SupplyReleases(ctx context.Context, request *connect.Re
 	if reader.Err != nil {
 		return nil, newArgumentError("%w", reader.Err)
 	}
+	releaser := s.releaser
+	if request.Msg.GetAuctionLocks() {
+		releaser = s.lockReleaser
+	}
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.SupplyReleasesResponse, error) {
-		err := s.releaser.SupplyReleases(ctx, releases)
+		err := releaser.SupplyReleases(ctx, releases)
 		if errors.Is(err, releaserelay.ErrInvalid) {
 			err = newArgumentError("%w", err)
 		}
-		return &tuvalov1.SupplyReleasesResponse{FirstMissingRound: uint64(s.releaser.GetFirstUnfinished())}, err
+		return &tuvalov1.SupplyReleasesResponse{FirstMissingRound: uint64(releaser.GetFirstUnfinished())}, err
 	})
 }

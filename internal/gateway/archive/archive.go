@@ -75,9 +75,11 @@ type Config struct {
 	// AttestationID and BatchSize are those of the series.
 	AttestationID network.Hash
 	BatchSize     int
-	IsLeader      func() bool
-	IsConnected   func(network.Identity) bool
-	Logger        *slog.Logger
+	// GetLost returns the rounds that have no release, and so need no attestation. It may be nil.
+	GetLost     func() roundset.Set
+	IsLeader    func() bool
+	IsConnected func(network.Identity) bool
+	Logger      *slog.Logger
 }
 
 type inbox = map[network.Identity]map[network.Round]network.Attestation
@@ -173,6 +175,10 @@ func (a *Archive) takeInbox(releasedThrough network.Round) map[network.Round]map
 		}
 	}
 	return rounds
+}
+
+func (a *Archive) isLost(round network.Round) bool {
+	return a.GetLost != nil && a.GetLost().Contains(round)
 }
 
 // containsKeyper reports whether the keyper at index has an attestation of at least roundCount rounds among those of one batch.

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -19,53 +22,105 @@ import (
 // HandoverService takes the attestations of removed keypers, which the mesh refuses after their last erasure.
 // Anyone may call it: an attestation is signed, and is stored only if the archive lacks it.
 type HandoverService struct {
-	archive *Archive
-	now     func() time.Time
+	HandoverConfig
 	// calls limits the anonymous callers to one core.
 	calls *semaphore.Weighted
 }
 
-// NewHandoverService returns the service of archive. now reads the wall clock.
-func NewHandoverService(archive *Archive, now func() time.Time) *HandoverService {
-	return &HandoverService{archive: archive, now: now, calls: semaphore.NewWeighted(1)}
+// HandoverConfig holds a HandoverService's dependencies.
+type HandoverConfig struct {
+	Rounds, Locks *Archive
+	Auctions      *auctionlog.Copy
+	// ListKeptRosters returns the replaced committees that the auctions still need.
+	ListKeptRosters func() []*network.Roster
+	// Now reads the wall clock.
+	Now func() time.Time
+}
+
+// NewHandoverService returns the service of config's archives.
+func NewHandoverService(config HandoverConfig) *HandoverService {
+	return &HandoverService{HandoverConfig: config, calls: semaphore.NewWeighted(1)}
 }
 
 // HandOverAttestations stores the request's attestations, and names the next rounds that lack one of that keyper.
 func (s *HandoverService) HandOverAttestations(
 	ctx context.Context, request *connect.Request[peerpb.HandOverAttestationsRequest],
 ) (*connect.Response[peerpb.HandOverAttestationsResponse], error) {
+	var response *peerpb.HandOverAttestationsResponse
+	err := s.serveKeyper(ctx, s.Rounds, request.Msg, func(ctx context.Context, keyper network.Identity, lastVersion uint64) (err error) {
+		if response, err = s.Rounds.findUnattested(ctx, keyper, lastVersion, network.Round(request.Msg.GetFirstRound())); err == nil {
+			response.TimeMs = uint64(s.Now().UnixMilli())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+// HandOverLockAttestations is HandOverAttestations for the locks of auctions. It also supplies the records that the keyper lacks.
+func (s *HandoverService) HandOverLockAttestations(
+	ctx context.Context, request *connect.Request[peerpb.HandOverLockAttestationsRequest],
+) (*connect.Response[peerpb.HandOverLockAttestationsResponse], error) {
+	response, handover := &peerpb.HandOverLockAttestationsResponse{}, request.Msg.GetHandover()
+	err := s.serveKeyper(ctx, s.Locks, handover, func(ctx context.Context, keyper network.Identity, _ uint64) (err error) {
+		if err := s.Auctions.WaitReplayed(ctx); err != nil {
+			return err
+		}
+		// A later lock can have an earlier committee, so only the last lock ends the search.
+		if response.Handover, err = s.Locks.findUnattested(ctx, keyper, math.MaxUint64, network.Round(handover.GetFirstRound())); err != nil {
+			return err
+		}
+		response.Handover.Entry, response.Handover.TimeMs = nil, uint64(s.Now().UnixMilli())
+		response.Records = s.Auctions.ReadRecordsAfter(request.Msg.GetRecordIndex(), request.Msg.GetRosterVersion())
+		response.IsCommitteeNeeded = slices.ContainsFunc(s.ListKeptRosters(), func(roster *network.Roster) bool {
+			_, isMember := roster.FindMember(network.RoleKeyper, keyper)
+			return isMember
+		})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+// serveKeyper stores the attestations of request in archive, and then calls answer with the keyper's last roster version.
+func (s *HandoverService) serveKeyper(
+	ctx context.Context, archive *Archive, request *peerpb.HandOverAttestationsRequest, answer func(context.Context, network.Identity, uint64) error,
+) error {
 	var reader convert.Reader
-	keyper := convert.ReadFixed[network.Identity](&reader, "keyper", request.Msg.GetKeyper())
-	chain, inbox := s.archive.Rosters.GetChain(), map[network.Round]map[network.Identity]network.Attestation{}
-	for _, item := range request.Msg.GetAttestations() {
+	keyper := convert.ReadFixed[network.Identity](&reader, "keyper", request.GetKeyper())
+	chain, inbox := archive.Rosters.GetChain(), map[network.Round]map[network.Identity]network.Attestation{}
+	for _, item := range request.GetAttestations() {
 		// A wait for a later release would hold up the other callers.
-		if round := network.Round(item.GetRound()); round <= s.archive.Releases.GetReleasedThrough() {
+		if round := network.Round(item.GetRound()); round <= archive.Releases.GetReleasedThrough() {
 			inbox[round] = map[network.Identity]network.Attestation{keyper: reader.ReadAttestation(item.GetAttestation())}
 		}
 	}
 	lastVersion, found := findLastRosterVersion(chain, keyper)
 	if reader.Err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, reader.Err)
+		return connect.NewError(connect.CodeInvalidArgument, reader.Err)
 	} else if !found || lastVersion == chain.GetLatestRoster().Version {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is not a removed keyper", keyper))
-	} else if !s.archive.IsLeader() {
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("only the leader of the default market collects attestations"))
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is not a removed keyper", keyper))
+	} else if !archive.IsLeader() {
+		return connect.NewError(connect.CodeUnavailable, errors.New("only the leader of the default market collects attestations"))
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := s.calls.Acquire(ctx, 1); err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	defer s.calls.Release(1)
-	if err := s.archive.commitInbox(ctx, inbox); err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+	err := archive.commitInbox(ctx, inbox)
+	if err == nil {
+		err = answer(ctx, keyper, lastVersion)
 	}
-	response, err := s.archive.findUnattested(ctx, keyper, lastVersion, network.Round(request.Msg.GetFirstRound()))
 	if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+		return connect.NewError(connect.CodeUnavailable, err)
 	}
-	response.TimeMs = uint64(s.now().UnixMilli())
-	return connect.NewResponse(response), nil
+	return nil
 }
 
 func findLastRosterVersion(chain *network.Chain, keyper network.Identity) (version uint64, found bool) {
@@ -80,6 +135,7 @@ func findLastRosterVersion(chain *network.Chain, keyper network.Identity) (versi
 }
 
 // findUnattested searches one window of one schedule entry, from first or from the next round that the keyper's cursor does not cover.
+// The search is complete at a roster after lastVersion or, if that is the maximum, at the end of the schedule.
 func (a *Archive) findUnattested(
 	ctx context.Context, keyper network.Identity, lastVersion uint64, first network.Round,
 ) (*peerpb.HandOverAttestationsResponse, error) {
@@ -93,6 +149,12 @@ func (a *Archive) findUnattested(
 		first = salvaged[0].First
 	} else {
 		first = max(first, cursor+1)
+	}
+	for first <= lastScheduled && a.isLost(first) {
+		first++
+	}
+	if lastVersion == math.MaxUint64 && first > lastScheduled {
+		return &peerpb.HandOverAttestationsResponse{NextRound: uint64(first), IsComplete: true}, nil
 	}
 	// A cursor also passes the rounds of later committees.
 	first = min(first, lastScheduled)
@@ -118,7 +180,7 @@ func (a *Archive) findUnattested(
 	for offset, attestations := range archived {
 		round := first + network.Round(offset)
 		batchFirst, batchLast := entry.GetBatch(round, a.BatchSize)
-		if batchFirst != round || containsKeyper(attestations, index, int(batchLast-round)+1) {
+		if batchFirst != round || a.isLost(round) || containsKeyper(attestations, index, int(batchLast-round)+1) {
 			continue
 		}
 		if len(response.Releases)+int(batchLast-round) >= releasedriver.MaxHandoverCount {

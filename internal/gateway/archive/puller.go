@@ -177,11 +177,28 @@ func (a *Archive) refillSalvagedRounds(ctx context.Context, puller *keyperPuller
 	return err
 }
 
+// skipOtherCommittees returns the first round from first on whose committee has keyper, or the one after limit.
+// It stops earlier after windowRounds schedule entries, or at an error.
+func (a *Archive) skipOtherCommittees(ctx context.Context, keyper network.Identity, first, limit network.Round) (network.Round, error) {
+	for entryCount := 0; entryCount < windowRounds && first <= limit; entryCount++ {
+		entry, err := a.Schedule.FetchEntry(ctx, first)
+		if err != nil {
+			return first, err
+		}
+		if _, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, keyper); isMember {
+			break
+		}
+		first = min(entry.Assignment.LastRound, limit) + 1
+	}
+	return first, nil
+}
+
 // pullWindow queues what keyper returns for its holes in the window that starts at first
 // and ends at limit at the latest. It returns the first round that is not known to be complete.
 func (a *Archive) pullWindow(ctx context.Context, keyper network.Identity, first, limit network.Round) (network.Round, error) {
-	if first > limit {
-		return first, nil
+	first, err := a.skipOtherCommittees(ctx, keyper, first, limit)
+	if err != nil || first > limit {
+		return first, err
 	}
 	count := int(min(limit-first+1, windowRounds))
 	archived, err := a.Log.ReadAttestations(first, count)
@@ -198,7 +215,7 @@ func (a *Archive) pullWindow(ctx context.Context, keyper network.Identity, first
 		}
 		batchFirst, batchLast := entry.GetBatch(round, a.BatchSize)
 		index, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, keyper)
-		if batchFirst != round || !isMember || containsKeyper(attestations, index, int(batchLast-round)+1) {
+		if batchFirst != round || !isMember || a.isLost(round) || containsKeyper(attestations, index, int(batchLast-round)+1) {
 			continue
 		}
 		firstIncomplete = min(firstIncomplete, round)

@@ -49,6 +49,16 @@ func (c *Catalog) FindByName(name string) (found *auction.Auction) {
 	return found
 }
 
+// CheckKey fails with auction.ErrKeyLost if found is pending, and the keypers have given up its key.
+func (c *Catalog) CheckKey(found *auction.Auction) (err error) {
+	c.log.View(func(state *auction.State) {
+		if state.IsKeyLost(found) {
+			err = fmt.Errorf("%w: the committee that had it was lost before its handover, so auction %q takes no bids and never opens", auction.ErrKeyLost, found.Name)
+		}
+	})
+	return err
+}
+
 // GetLastRecordRound returns the round in which found, a result of this catalog, was last changed or locked.
 func (c *Catalog) GetLastRecordRound(found *auction.Auction) network.Round {
 	return c.log.ReadRecord(found.RecordIndexes[len(found.RecordIndexes)-1]).Round

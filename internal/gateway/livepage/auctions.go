@@ -61,7 +61,7 @@ func (s *server) describeAuction(current *auction.Auction, status *tuvalov1.Node
 		BeforeClose: listActions(terms.BeforeClose), AfterClose: listActions(terms.AfterClose),
 		IsClosed: uint64(current.GetClosingRound()) <= max(status.GetCutoffRound(), status.GetTriggeredRound()),
 	}
-	if current.Lock != nil && network.Round(current.Lock.Number) <= s.GetReleasedLock() {
+	if current.Lock != nil && s.HasLockRelease(network.Round(current.Lock.Number)) {
 		state.Status = stateOpened
 	}
 	return state

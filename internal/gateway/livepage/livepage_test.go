@@ -35,7 +35,7 @@ func newTestGateway(t *testing.T) *testGateway {
 	g := &testGateway{Network: networktest.New(t, networktest.Options{}), mux: http.NewServeMux(), auctions: &auction.State{}}
 	g.entries = []*network.ScheduleEntry{g.Assign(0, 3, 10, 1), g.Assign(1, 11, 12, 1), g.Assign(2, 13, 22, 3)}
 	explain := func() string { return "" }
-	Register(g.mux, Config{Auctions: g, GetReleasedLock: func() network.Round { return 1 }, Schedule: g, Releases: g, History: testHistory{gateway: g}, IsConnected: g.isConnected, ExplainRefusals: explain, GetStatus: func() *tuvalov1.NodeStatus {
+	Register(g.mux, Config{Auctions: g, HasLockRelease: func(lock network.Round) bool { return lock <= 1 }, Schedule: g, Releases: g, History: testHistory{gateway: g}, IsConnected: g.isConnected, ExplainRefusals: explain, GetStatus: func() *tuvalov1.NodeStatus {
 		g.buildCount++
 		return &tuvalov1.NodeStatus{TriggeredRound: 6, ReleasedRound: 5, FirstScheduledRound: 3, LastScheduledRound: 22}
 	}})

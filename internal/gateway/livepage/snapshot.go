@@ -42,8 +42,8 @@ type Config struct {
 	History     History
 	Auctions    Auctions
 	IsConnected func(network.Identity) bool
-	// GetReleasedLock returns the lock number through which the keys of auctions are released.
-	GetReleasedLock func() network.Round
+	// HasLockRelease reports whether the key of the auction with a lock number is released.
+	HasLockRelease func(network.Round) bool
 	// ExplainRefusals says why the bid log takes no bid, or returns "".
 	ExplainRefusals func() string
 }

@@ -23,6 +23,8 @@ type AuctionExpirer struct {
 	Auctions *auctions.Catalog
 	// GetReleasedLock returns the lock up to which this gateway holds every key.
 	GetReleasedLock func() auction.LockNumber
+	// GetLostLocks returns the locks whose keys this gateway cannot get.
+	GetLostLocks func() roundset.Set
 }
 
 // RunPass is a task of the leader.
@@ -65,6 +67,7 @@ func (e AuctionExpirer) hasEndedBy(stored bidlog.RetainedAuction, round network.
 	case current.Status == auction.StatusCancelled:
 		return e.Auctions.GetLastRecordRound(current) <= round
 	default:
-		return current.Lock != nil && current.Lock.Number <= e.GetReleasedLock() && current.Lock.OpeningRound <= round
+		return current.Lock != nil && current.Lock.OpeningRound <= round &&
+			(current.Lock.Number <= e.GetReleasedLock() || e.GetLostLocks().Contains(network.Round(current.Lock.Number)))
 	}
 }

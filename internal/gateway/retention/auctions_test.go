@@ -38,7 +38,8 @@ func TestRetentionOfAnAuctionStartsWithItsKeyOrItsCancellation(t *testing.T) {
 
 	var releasedLock auction.LockNumber
 	expirer := retention.AuctionExpirer{
-		Log: cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return releasedLock },
+		GetLostLocks: func() roundset.Set { return nil },
+		Log:          cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return releasedLock },
 	}
 	runPass := func() []bool {
 		require.NoError(t, expirer.RunPass(t.Context()))
@@ -67,7 +68,8 @@ func TestAuctionDoesNotExpireBeforeTheRoundOfItsOpeningOrCancellation(t *testing
 			require.NoError(t, err)
 			require.NoError(t, copied.Append(ctx, records.Records...))
 			expirer := retention.AuctionExpirer{
-				Log: cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return 1 },
+				GetLostLocks: func() roundset.Set { return nil },
+				Log:          cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return 1 },
 			}
 			expireThrough := func(round network.Round) []auction.Number {
 				cluster.CloseRounds(round, round)
@@ -105,7 +107,8 @@ func newLostAuction(t *testing.T) (cluster *bidlogtest.Cluster, set proof.BidSet
 	require.NoError(t, err)
 	require.NoError(t, copied.Append(t.Context(), records.Records...))
 	expirer := retention.AuctionExpirer{
-		Log: cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return 1 },
+		GetLostLocks: func() roundset.Set { return nil },
+		Log:          cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return 1 },
 	}
 	return cluster, proof.ComputeBidSet(submission.GetSetKey(), []network.Hash{submission.Hash}), func() error {
 		require.NoError(t, expirer.RunPass(t.Context()))

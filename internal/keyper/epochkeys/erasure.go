@@ -14,6 +14,9 @@ import (
 // hourly epochs it ends after the alert on a stalled erasure, and before DKGs stop.
 const maxArchiveWait = 48 * time.Hour
 
+// maxEpochsForAuctions epochs that are not erased end the wait for the auctions earlier, so that these never stop the DKGs.
+const maxEpochsForAuctions = (schedule.MaxEpochsAhead + schedule.MaxBoardCount) / 2
+
 func (w *worker) eraseShares() error {
 	var erased []network.Epoch
 	w.updateLedger(func(ledger *Ledger) bool {
@@ -59,21 +62,20 @@ func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epo
 		if err != nil || committee.Version == entry.Epoch.Roster.Version {
 			continue
 		}
-		// Without the handover, pending auctions could never open. So no deadline applies to it. It is
-		// checked at every new roster, because the auction log can have had a committee that no round had.
-		lastLock, handoverErr := m.checkAuctionHandover(entry.Epoch.Roster)
-		if handoverErr != nil {
-			return handoverErr
+		deadlineRound := lastRound + network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod())
+		// It is checked at every new roster, because the auction log can have had a committee that no round had.
+		// After the deadline, upgraded nodes keep that committee as peers for as long as the auctions need it.
+		if handoverErr := m.checkAuctionHandover(ctx, entry.Epoch.Roster); handoverErr != nil {
+			if durableThrough <= deadlineRound && readLedger(m.hourly, (*Ledger).CountEpochs) < maxEpochsForAuctions {
+				return handoverErr
+			}
+			m.config.Log.Warn("voting for an erasure although the auctions still need the old committee", "last_round", lastRound, "error", handoverErr)
 		}
 		if !schedule.ChangesCommittee(committee, entry.Epoch.Roster) {
 			continue
 		}
-		deadlineRound := lastRound + network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod())
 		if err = m.config.Releases.CheckArchived(ctx, lastRound); err == nil && m.config.CheckHandover != nil {
 			err = m.config.CheckHandover(committee)
-		}
-		if err == nil && lastLock != 0 {
-			err = m.config.LockReleases.CheckArchived(ctx, network.Round(lastLock))
 		}
 		if err != nil && durableThrough > deadlineRound {
 			m.config.Log.Warn("voting for an erasure although the old committee's releases, attestations or registers are not handed over",

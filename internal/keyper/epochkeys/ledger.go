@@ -100,6 +100,9 @@ func (l *Ledger) ListMissing() []network.Epoch {
 	})
 }
 
+// CountEpochs returns the number of scheduled epochs that are not erased.
+func (l *Ledger) CountEpochs() int { return len(l.scheduled) }
+
 // IsErased reports whether the share and the board of epoch may be deleted.
 func (l *Ledger) IsErased(epoch network.Epoch) bool {
 	return epoch <= l.erased || l.sharings != nil && l.sharings.IsObsolete(epoch)

@@ -36,7 +36,7 @@ func newRegistryClient(config Config) *registryClient {
 	}
 	config.Mesh.Handle(transport.KindBoardHead, func(from network.Identity, payload []byte) {
 		head := &peerpb.BoardHead{}
-		if protolimit.Unmarshal(payload, head) != nil || max(len(head.GetBoards()), len(head.GetSharings())) > schedule.MaxBoardCount {
+		if protolimit.Unmarshal(payload, head) != nil || len(head.GetBoards()) > schedule.MaxBoardCount || len(head.GetSharings()) > schedule.MaxSharingBoardCount {
 			return
 		}
 		client.mutex.Lock()

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -64,41 +66,45 @@ func (w *worker) syncSharing(epoch network.Epoch, board *BoardCopy) error {
 	return w.saveBoard(epoch, board.fetched)
 }
 
-// checkAuctionHandover fails while the auctions depend on a committee before successor. Otherwise
-// it returns the last lock that such a committee has released, or 0.
-func (m *Manager) checkAuctionHandover(successor *network.Roster) (lastLock auction.LockNumber, _ error) {
+// checkAuctionHandover fails while the auctions depend on a committee before successor.
+func (m *Manager) checkAuctionHandover(ctx context.Context, successor *network.Roster) error {
 	latest, head, released := m.config.Schedule.GetChain().GetLatestRoster(), m.registry.getHead(), m.getReleasedLock()
 	sharings := m.readSharings(0)
 	// A log that is not fetched or replayed yet is empty, and would pass every check below.
 	if head == nil || sharings.HeadIndex < head.GetAuctionIndex() {
-		return 0, fmt.Errorf("no registry node has confirmed that auction record %d is the last", sharings.HeadIndex)
+		return fmt.Errorf("no registry node has confirmed that auction record %d is the last", sharings.HeadIndex)
 	}
 	for _, board := range head.GetSharings() {
 		if board.GetPreviousEpoch() == 0 && board.GetEpoch() > uint64(sharings.LastEpoch) && board.GetRosterVersion() < successor.Version {
-			return 0, fmt.Errorf("the auction log may still take long-term key %d of an earlier committee", board.GetEpoch())
+			return fmt.Errorf("the auction log may still take long-term key %d of an earlier committee", board.GetEpoch())
 		}
 	}
 	committee := sharings.Successor
 	if committee == nil {
-		return 0, nil
+		return nil
 	}
 	if len(sharings.Unshared) > 0 ||
 		committee.Version < successor.Version && !auction.HasSameKeypers(committee, successor) && !auction.HasSameKeypers(committee, latest) {
-		return 0, fmt.Errorf("the long-term keys are not handed over to roster version %d", successor.Version)
+		return fmt.Errorf("the long-term keys are not handed over to roster version %d", successor.Version)
 	}
 	for _, sharing := range sharings.Needed {
-		if !auction.HasSameKeypers(sharing.Roster, committee) {
-			lastLock = max(lastLock, sharing.LastLock)
+		// The registry prunes a board once the log has its erasure, or cannot get one yet.
+		if !auction.HasSameKeypers(sharing.Roster, committee) &&
+			slices.ContainsFunc(head.GetSharings(), func(board *peerpb.BoardSummary) bool { return board.GetEpoch() == uint64(sharing.Record.Epoch) }) {
+			return fmt.Errorf("the registry still has the board of sharing %d of an earlier committee", sharing.Record.Epoch)
 		}
 	}
-	if lastLock > released {
-		return 0, fmt.Errorf("the keyper lacks the releases of locks %d to %d", released+1, lastLock)
+	if sharings.LastEarlierLock > released {
+		return fmt.Errorf("the keyper lacks the releases of locks %d to %d", released+1, sharings.LastEarlierLock)
 	}
 	for _, sharing := range m.readSharings(released).Needed {
 		_, isMember := sharing.Roster.FindMember(network.RoleKeyper, m.config.Self)
 		if _, found := m.GetSecretShare(sharing.Record.Epoch); !found && isMember {
-			return 0, fmt.Errorf("the keyper has no secret share of sharing %d", sharing.Record.Epoch)
+			return fmt.Errorf("the keyper has no secret share of sharing %d", sharing.Record.Epoch)
 		}
 	}
-	return lastLock, m.config.Auctions.Sync()
+	if err := m.config.Auctions.Sync(); err != nil || sharings.LastEarlierLock == 0 {
+		return err
+	}
+	return m.config.LockReleases.CheckArchived(ctx, network.Round(sharings.LastEarlierLock))
 }

@@ -202,6 +202,17 @@ func (c *Copy) readBatch(afterIndex uint64) *peerpb.AuctionRecords {
 	return batch
 }
 
+// ReadRecordsAfter returns the next batch of records, as far as they need no roster after rosterVersion.
+func (c *Copy) ReadRecordsAfter(index, rosterVersion uint64) (records [][]byte) {
+	for offset, encoded := range c.readBatch(index).GetRecords() {
+		if c.ReadRecord(index+uint64(offset)+1).RegistryVersion > rosterVersion {
+			break
+		}
+		records = append(records, encoded)
+	}
+	return records
+}
+
 // ReadRecord returns nil if the copy has no record with index.
 func (c *Copy) ReadRecord(index uint64) *auction.Certificate {
 	c.mutex.RLock()

@@ -46,6 +46,10 @@ type Log struct {
 	reads        readIndexBatcher
 	commandSlots *semaphore.Weighted
 
+	// getReleased is the argument of KeepCommittees, and takeover that of the last AdoptTakeover.
+	getReleased func() auction.LockNumber
+	takeover    atomic.Pointer[auction.Takeover]
+
 	// heldIndex is the highest index that a registry majority is known to have.
 	heldIndex       atomic.Uint64
 	holderReads     readIndexBatcher

@@ -144,6 +144,8 @@ func (l *Log) WaitKey(ctx context.Context) (*network.VerifiedEpoch, error) {
 		cancel()
 	}
 	var keys []auction.Key
-	l.View(func(state *auction.State) { keys = state.ListLiveKeys() })
+	if err := l.waitUntil(ctx, func() bool { keys = l.state.ListLiveKeys(); return len(keys) > 0 }); err != nil {
+		return nil, fmt.Errorf("the keypers have not made a long-term key since their takeover of the auction log: %w", err)
+	}
 	return keys[len(keys)-1].Sharing, nil
 }

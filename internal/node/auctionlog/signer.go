@@ -95,6 +95,9 @@ func (s *signer) signRecord(
 	if err := s.log.FetchThrough(ctx, from, record.Index-1); err != nil {
 		return nil, err
 	}
+	if takeover := record.GetTakeover(); takeover != nil {
+		_ = s.log.AdoptTakeover(takeover) // It only selects the keypers to survey. An invalid one cannot become final.
+	}
 	if err := s.recoverLostSignature(ctx); err != nil {
 		return nil, err
 	}

@@ -92,6 +92,9 @@ func (l *Log) listSurveyedRosters(role network.Role) ([]*network.Roster, error) 
 	if role == network.RoleRegistry {
 		return []*network.Roster{chain.GetLatestRoster()}, nil
 	}
+	if takeover, roster := l.GetTakeover(); takeover != nil {
+		return []*network.Roster{roster}, nil
+	}
 	if committee := l.getCommittee(); committee != nil {
 		return []*network.Roster{committee}, nil
 	}

@@ -47,6 +47,9 @@ type Follower struct {
 
 	dkg         atomic.Pointer[tuvalov1.DkgStatus]
 	peerRosters atomic.Pointer[[]*network.Roster]
+	// keptRosters is the argument of KeepKeypers, which then signals keptChanged.
+	keptRosters atomic.Pointer[[]*network.Roster]
+	keptChanged chan struct{}
 
 	store     *store
 	triggers  *triggers
@@ -102,7 +105,7 @@ func (v *view) getRange() (first, last network.Round) {
 // New loads the local copy and registers the follower's handlers and tasks.
 func New(config Config) (*Follower, error) {
 	f := &Follower{
-		config: config, store: &store{config: config}, checkRemainingWork: func() error { return nil },
+		config: config, store: &store{config: config}, keptChanged: make(chan struct{}, 1), checkRemainingWork: func() error { return nil },
 		demands: make(chan network.Round, maxDemandCount), lookupSemaphore: semaphore.NewWeighted(1),
 	}
 	f.releaseSource = func() network.Round { return 0 }
@@ -188,6 +191,9 @@ func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 		status.TriggeredRound, status.TriggerAgeMs = uint64(round), new(uint64(reported.getAge().Milliseconds()))
 	}
 	status.OldestRosterVersion = new(current.oldestRosterVersion)
+	for _, roster := range f.ListKeptRosters() {
+		*status.OldestRosterVersion = min(*status.OldestRosterVersion, roster.Version)
+	}
 	status.RosterVersion, status.Dkg = current.chain.GetLatestRoster().Version, f.GetDKGStatus()
 	if entry, err := f.GetEntry(latest.GetRound()); err == nil {
 		status.Epoch = uint64(entry.Assignment.Epoch)

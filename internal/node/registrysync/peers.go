@@ -2,8 +2,10 @@ package registrysync
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -14,7 +16,11 @@ const retirementDelay = 3 * time.Second
 // setPeers makes the members of every roster from oldestVersion on the node's peers, and the removed gateways that are not retired.
 func (f *Follower) setPeers(oldestVersion uint64) {
 	chain := f.GetChain()
-	rosters := append(f.voters.listVoterRosters(oldestVersion), f.proposals.listApprovedAddresses(chain.GetLatestRoster())...)
+	var rosters []*network.Roster
+	for _, kept := range f.ListKeptRosters() {
+		rosters = append(rosters, &network.Roster{Version: kept.Version, Keypers: kept.Keypers})
+	}
+	rosters = slices.Concat(rosters, f.voters.listVoterRosters(oldestVersion), f.proposals.listApprovedAddresses(chain.GetLatestRoster()))
 	for version := oldestVersion; ; version++ {
 		roster, err := chain.GetRoster(version)
 		if err != nil {
@@ -26,8 +32,22 @@ func (f *Follower) setPeers(oldestVersion uint64) {
 	f.peerRosters.Store(&rosters)
 }
 
+// KeepKeypers keeps the keypers of rosters as peers, also after their last epoch is erased. It replaces its last argument.
+func (f *Follower) KeepKeypers(rosters []*network.Roster) {
+	f.keptRosters.Store(&rosters)
+	wakeup.Signal(f.keptChanged)
+}
+
+// ListKeptRosters returns the last argument of KeepKeypers.
+func (f *Follower) ListKeptRosters() []*network.Roster {
+	if rosters := f.keptRosters.Load(); rosters != nil {
+		return *rosters
+	}
+	return nil
+}
+
 // ListPeers returns the other nodes with one of roles that are peers of this
-// node: the latest roster's, those of rosters with an epoch that is not erased, and removed gateways that are not retired.
+// node: the latest roster's, those of rosters with an epoch that is not erased, kept keypers, and removed gateways that are not retired.
 // A gateway's peers exclude the gateways of other markets.
 func (f *Follower) ListPeers(roles ...network.Role) []network.Identity {
 	var peers []network.Identity
@@ -98,6 +118,8 @@ func (f *Follower) runPeers(ctx context.Context, oldestVersion uint64) error {
 		case <-f.voters.changed:
 			f.setPeers(oldestVersion)
 		case <-f.proposals.changed:
+			f.setPeers(oldestVersion)
+		case <-f.keptChanged:
 			f.setPeers(oldestVersion)
 		case <-retire:
 			retire, oldestVersion = nil, retiredVersion

@@ -46,8 +46,11 @@ func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (net
 // release, and a gateway of the default market confirms that it has archived the attestations of a threshold.
 func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error {
 	first, _ := r.series.GetScheduledRange()
-	if missing := roundset.New(first, round).Subtract(r.store.getDurable()); len(missing) > 0 {
+	rounds := roundset.New(first, round).Subtract(r.GetLost())
+	if missing := rounds.Subtract(r.store.getDurable()); len(missing) > 0 {
 		return fmt.Errorf("this node lacks the releases of %s", missing[0])
+	} else if round = rounds.GetHighest(); round == 0 {
+		return nil
 	}
 	// A removed gateway is still a peer, but its keys may be in anyone's hands.
 	gateways := convert.Map(r.follower.GetChain().GetLatestRoster().Gateways, func(member network.Member) network.Identity { return member.Identity })

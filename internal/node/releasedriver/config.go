@@ -47,5 +47,7 @@ func NewObserverConfig(runtime *node.Runtime, follower *registrysync.Follower) C
 
 // NewLockConfig is NewObserverConfig for auction locks.
 func NewLockConfig(runtime *node.Runtime, follower *registrysync.Follower, locks *releaseseries.Locks) Config {
-	return Config{Host: locks.WrapHost(runtime.GetHost()), Data: runtime.Data, Follower: follower, Series: locks.GetSeries(), lockMetrics: runtime.Metrics}
+	return Config{
+		Host: locks.WrapHost(runtime.GetHost()), Data: runtime.Data, Public: runtime.Public, Follower: follower, Series: locks.GetSeries(), lockMetrics: runtime.Metrics,
+	}
 }

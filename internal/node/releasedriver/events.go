@@ -40,7 +40,7 @@ func (r *Releaser) followSchedule() {
 	r.update(func(time.Time) {
 		r.reports.addTrigger(due, receivedAt)
 		r.machine.HandleSchedule(first, last)
-		r.machine.HandleErasure(r.series.GetErasedThrough())
+		r.followErasures()
 		r.machine.HandleTrigger(due, receivedAt)
 	})
 }
@@ -54,6 +54,9 @@ func (r *Releaser) update(apply func(now time.Time)) {
 	}
 	now := time.Now()
 	apply(now)
+	if r.series.IsLocks {
+		r.followErasures() // A release can be the last one before an erased lock.
+	}
 	output := r.machine.Flush(now)
 	for _, job := range output.Jobs {
 		r.workers.Go(func() {

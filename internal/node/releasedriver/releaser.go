@@ -90,7 +90,7 @@ func New(config Config) (*Releaser, error) {
 		IsLocks:     series.IsLocks,
 	})
 	r.machine.HandleSchedule(series.GetScheduledRange())
-	r.machine.HandleErasure(series.GetErasedThrough())
+	r.followErasures()
 	for _, share := range loggedShares {
 		r.machine.HandleLoggedShare(share)
 	}
@@ -122,6 +122,10 @@ func New(config Config) (*Releaser, error) {
 	r.registerSync()
 	if series.IsLocks {
 		r.registerLockMetrics()
+		config.Go("lost releases", r.runLossCheck)
+		if config.Role == network.RoleKeyper {
+			r.registerLockService()
+		}
 	} else {
 		r.registerRoundDuties()
 	}
@@ -139,7 +143,6 @@ func (r *Releaser) registerRoundDuties() {
 	r.config.OnStatus(r.fillStatus)
 	if r.config.Role == network.RoleKeyper {
 		r.config.Mesh.PaceDials(r.isNetworkReleasing)
-		registerHandover(r.config, r.writer.attester)
 	}
 }
 

@@ -16,8 +16,10 @@ import (
 type view struct {
 	held            roundset.Set
 	releasedThrough network.Round
+	// lost is the last result of runLossCheck.
+	lost roundset.Set
 	// replaced is closed by the next view; releasesChanged, by the next view
-	// that differs in held or releasedThrough.
+	// that differs in held, releasedThrough or lost.
 	replaced, releasesChanged chan struct{}
 }
 
@@ -32,6 +34,7 @@ func (r *Releaser) publish(keys []release.RoundKey, records []release.Record) {
 	next := &view{
 		held:            held,
 		releasedThrough: releasedThrough,
+		lost:            previous.lost,
 		replaced:        make(chan struct{}),
 		releasesChanged: previous.releasesChanged,
 	}
@@ -58,12 +61,11 @@ func (r *Releaser) GetSeries() *releaseseries.Series { return r.series }
 // has released every round up to it, but the node may still be fetching some.
 func (r *Releaser) GetReleasedThrough() network.Round { return r.view.Load().releasedThrough }
 
-// GetDurableThrough returns the round up to which every release since the erased epochs is synced in the round log, or 0.
+// GetDurableThrough returns the round up to which every release of the epochs that are not erased is synced in the round log, or 0.
 // A release of an erased epoch cannot be made again, so its loss must not hold up later erasures.
 func (r *Releaser) GetDurableThrough() network.Round {
 	first, _ := r.series.GetScheduledRange()
-	first = max(first, r.series.GetErasedThrough()+1)
-	if durable := r.store.getDurable(); durable.Contains(first) {
+	if durable := r.store.getDurable().Union(r.series.GetErased()); durable.Contains(first) {
 		return durable.Intersect(roundset.New(first, roundset.MaxRound))[0].Last
 	}
 	return 0
@@ -91,6 +93,9 @@ func (r *Releaser) waitKey(ctx context.Context, round network.Round) (network.G2
 				return releases[0].Key, nil
 			}
 		}
+		if err := current.checkNotLost(round); err != nil {
+			return network.G2{}, err
+		}
 		select {
 		case <-current.replaced:
 		case <-ctx.Done():
@@ -117,6 +122,9 @@ func (r *Releaser) waitReleases(ctx context.Context, first network.Round, maxCou
 			if err != nil || len(releases) > 0 {
 				return releases, err
 			}
+		}
+		if err := current.checkNotLost(first); err != nil {
+			return nil, err
 		}
 		select {
 		case <-current.releasesChanged:

@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -38,12 +39,15 @@ type Locks struct {
 	networkID   network.Hash
 	subscribers wakeup.Subscribers
 	changes     wakeup.Broadcast
+	// erasedEpochCount belongs to run.
+	erasedEpochCount int
 
 	// mutex is never held together with that of log, which verifies signatures under it.
 	mutex sync.RWMutex
 	locks []*auction.Lock
 	// entries holds one element for each run of locks that have the same sharing.
 	entries []*network.ScheduleEntry
+	erased  roundset.Set
 	due     network.Round
 	dueAt   time.Time
 }
@@ -75,18 +79,20 @@ func (l *Locks) run(ctx context.Context, records, ticks <-chan struct{}) {
 	}
 }
 
-func (l *Locks) readNewLocks() (locks []*auction.Lock, sharings []*network.VerifiedEpoch) {
+func (l *Locks) readNewLocks() (locks []*auction.Lock, sharings []*network.VerifiedEpoch, erasedEpochs map[network.Epoch]bool) {
 	_, last := l.GetScheduledRange()
 	l.log.View(func(state *auction.State) {
 		for lock := state.GetLock(auction.LockNumber(last + 1)); lock != nil; lock = state.GetLock(lock.Number + 1) {
 			locks, sharings = append(locks, lock), append(sharings, state.FindSharing(lock.Epoch))
 		}
+		erasedEpochs = state.GetErasedEpochs()
 	})
-	return locks, sharings
+	return locks, sharings, erasedEpochs
 }
 
-func (l *Locks) addLocks(locks []*auction.Lock, sharings []*network.VerifiedEpoch) {
-	if len(locks) == 0 {
+// addLocks updates erased in the same step, so that no keyper sends a share of a lock that is erased from its start.
+func (l *Locks) addLocks(locks []*auction.Lock, sharings []*network.VerifiedEpoch, erasedEpochs map[network.Epoch]bool) {
+	if len(locks) == 0 && len(erasedEpochs) == l.erasedEpochCount {
 		return
 	}
 	defer l.notifyChange()
@@ -99,6 +105,12 @@ func (l *Locks) addLocks(locks []*auction.Lock, sharings []*network.VerifiedEpoc
 			first, l.entries = auction.LockNumber(l.entries[last].Assignment.FirstRound), l.entries[:last]
 		}
 		l.entries = append(l.entries, lock.NewEntry(first, sharings[index]))
+	}
+	l.erased, l.erasedEpochCount = nil, len(erasedEpochs)
+	for _, entry := range l.entries {
+		if erasedEpochs[entry.Assignment.Epoch] {
+			l.erased = l.erased.Union(roundset.New(entry.Assignment.FirstRound, entry.Assignment.LastRound))
+		}
 	}
 }
 
@@ -187,8 +199,12 @@ func (l *Locks) GetDue() (network.Round, time.Time) {
 	return l.due, l.dueAt
 }
 
-// GetErasedThrough returns 0, because no signed statement covers the erasure of a sharing.
-func (*Locks) GetErasedThrough() network.Round { return 0 }
+// GetErased implements Schedule.
+func (l *Locks) GetErased() roundset.Set {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.erased
+}
 
 // Subscribe implements Schedule.
 func (l *Locks) Subscribe() <-chan struct{} { return l.subscribers.Subscribe() }

@@ -11,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -23,8 +24,8 @@ type Schedule interface {
 	GetScheduledRange() (first, last network.Round)
 	// GetDue returns the last round that a verified trigger covers, and the monotonic time since which the node knows that.
 	GetDue() (network.Round, time.Time)
-	// GetErasedThrough returns the last round that cannot be released again.
-	GetErasedThrough() network.Round
+	// GetErased returns the rounds that cannot be released again.
+	GetErased() roundset.Set
 	// Subscribe returns a channel of capacity 1 that is signalled after each change of these results.
 	Subscribe() <-chan struct{}
 	// ReportPeerRound notes that peer has sent a message about round. It does not block.
@@ -75,7 +76,7 @@ func (s roundSchedule) GetDue() (network.Round, time.Time) {
 	return due.GetRound(), receivedAt
 }
 
-func (s roundSchedule) GetErasedThrough() network.Round { return s.GetErasure().LastRound }
+func (s roundSchedule) GetErased() roundset.Set { return roundset.New(1, s.GetErasure().LastRound) }
 
 // ReportPeerRound does nothing, because the schedule is known an epoch ahead of any message.
 func (roundSchedule) ReportPeerRound(network.Identity, network.Round) {}

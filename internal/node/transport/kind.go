@@ -196,6 +196,12 @@ const (
 // KindReleasedLock asks a keyper for the lock through which it has synced every auction's release.
 const KindReleasedLock Kind = 170
 
+// The registry's leader asks a keyper to approve the erasure of a sharing, or a takeover of the auction log by a roster.
+const (
+	KindErasureApproval Kind = 171 + iota
+	KindTakeoverApproval
+)
+
 // KindFindBids looks bid IDs up at another gateway.
 const KindFindBids Kind = 106
 
@@ -257,12 +263,14 @@ var kindSpecs = [256]kindSpec{
 	KindScheduleFetch: {"schedule fetch", Bulk, anyRole, 256, 5},
 	KindScheduleCopy:  {"schedule copy", Bulk, registries, 4 << 20, 5},
 	KindProposalFetch: {"proposal fetch", Bulk, registries, 4 << 20, 5},
-	KindBoardHead:     {"board head", Live, registries, 64 << 10, 5},
+	KindBoardHead:     {"board head", Live, registries, 256 << 10, 5},
 	KindBoardFetch:    {"board fetch", Bulk, keypers, 64, 5},
 	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 5},
 
 	KindConnectedKeypers: {"connected keypers", Live, registries, 0, 5},
 	KindReleasedLock:     {"released lock", Bulk, registries, 0, 5},
+	KindErasureApproval:  {"erasure approval", Bulk, registries, 8, 6},
+	KindTakeoverApproval: {"takeover approval", Bulk, registries, 8, 6},
 	KindBoardCopyHash:    {"board copy hash", Bulk, registries, 64, 5},
 	KindBoardCopyFetch:   {"board copy fetch", Bulk, registries, 64, 5},
 	KindPeerBoardHash:    {"peer board hash", Bulk, keypers, 64, 6},

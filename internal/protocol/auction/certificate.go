@@ -20,6 +20,9 @@ type Certificate struct {
 	RegistryVotes   []network.Vote
 	// SuccessorVotes is empty except during a handover. A keyper of both committees has one signature in both lists.
 	CommitteeVotes, SuccessorVotes []network.Vote
+	// Substitute is nil unless CommitteeVotes are those of its roster, in place of both committees'. That finishes
+	// a record which the registry has signed for a committee that is lost, since no other record may take its index.
+	Substitute *Takeover
 }
 
 // ComputeProbeDigest returns what a registry node signs if it has ticked no round after that of the record with hash.
@@ -62,8 +65,15 @@ func (c *Certificate) verifyRegistryVotes(chain *network.Chain, hash network.Has
 }
 
 func (c *Certificate) verifyKeyperVotes(chain *network.Chain, hash network.Hash) error {
-	err := verifyQuorum(chain, "committee", network.RoleKeyper, c.CommitteeVersion, c.CommitteeVotes, hash)
-	if c.SuccessorVersion != c.CommitteeVersion {
+	version := c.CommitteeVersion
+	if c.Substitute != nil {
+		if _, err := c.Substitute.Verify(chain, c.SuccessorVersion, c.RegistryVersion); err != nil {
+			return err
+		}
+		version = c.Substitute.RosterVersion
+	}
+	err := verifyQuorum(chain, "committee", network.RoleKeyper, version, c.CommitteeVotes, hash)
+	if c.SuccessorVersion != c.CommitteeVersion && c.Substitute == nil {
 		return cmp.Or(err, verifyQuorum(chain, "successor", network.RoleKeyper, c.SuccessorVersion, c.SuccessorVotes, hash))
 	}
 	if len(c.SuccessorVotes) > 0 {

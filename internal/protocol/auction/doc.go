@@ -23,8 +23,12 @@
 //	              2 | lock number | auction number | identity | version | opening round | list of closing rounds | epoch | epoch hash
 //	              3 | epoch | roster version | roster hash | public key | list of verification keys | votes
 //	              4 | digest of an omitted operation
+//	              5 | epoch | votes
+//	              6 | takeover
+//	takeover:     roster version | votes
 //	header:       index | previous hash | round | roster version | committee's version | successor's version
 //	certificate:  1 | header | list of operations | probe votes | registry's version | its votes | committee's | successor's
+//	              2 | the same fields | the takeover whose roster has given the committee's votes
 //	votes:        list of index (2) and signature
 //
 // With the digest D of docs/design/cryptography.md, and N the network ID:
@@ -35,6 +39,8 @@
 //	D(auction-record; N, header, each such digest)   the record's hash, signed by keypers
 //	D(auction-probe; hash)                           signed by a registry node that has ticked no round after the record's
 //	D(auction-decision; hash, registry's version)    signed by a registry node, for one record per index
+//	D(auction-erasure; N, epoch hash)                a keyper's approval of an Erasure
+//	D(auction-takeover; N, roster hash)              a keyper's approval of a Takeover
 //	D(auction-release; N, lock*, key)                has the threshold signature of a release; lock is the operation without its kind
 //	D(auction-attestation; N)                        replaces N in the attestations of a release
 package auction

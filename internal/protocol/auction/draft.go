@@ -54,6 +54,8 @@ type Draft struct {
 	// The remaining fields hold the differences from state.
 	keyring keyring
 	sharing *network.VerifiedEpoch
+	// isExclusive marks a record whose operation allows no other.
+	isExclusive bool
 	// results holds the auction after each command and lock.
 	results                   []*Auction
 	eventCounts               map[event]int
@@ -83,7 +85,7 @@ func (d *Draft) GetRecord() *Record {
 }
 
 func (d *Draft) isFull() bool {
-	return d.sharing != nil || len(d.record.Operations) == MaxOperationCount
+	return d.isExclusive || len(d.record.Operations) == MaxOperationCount
 }
 
 func (d *Draft) addOperation(operation Operation) error {
@@ -94,6 +96,10 @@ func (d *Draft) addOperation(operation Operation) error {
 		return d.AddLock()
 	case *Sharing:
 		return d.AddSharing(network.EndorsedEpoch(*operation))
+	case *Erasure:
+		return d.AddErasure(operation)
+	case *Takeover:
+		return d.AddTakeover(operation)
 	}
 	return fmt.Errorf("%w: an operation is omitted", ErrMalformed)
 }
@@ -113,7 +119,7 @@ func (d *Draft) AddSharing(endorsed network.EndorsedEpoch) error {
 	if err := d.keyring.addSharing(sharing, d.record.Round); err != nil {
 		return err
 	}
-	d.sharing, d.record.Operations = sharing, []Operation{new(Sharing(endorsed))}
+	d.sharing, d.isExclusive, d.record.Operations = sharing, true, []Operation{new(Sharing(endorsed))}
 	return nil
 }
 
@@ -186,7 +192,7 @@ func (d *Draft) checkCreation(created *Auction) error {
 		pendingCount += key.pendingCount
 	}
 	switch {
-	case len(d.keyring.keys) == 0 || created.PublicKey != d.keyring.getNewest().Record.PublicKey:
+	case d.keyring.getNewest() == nil || created.PublicKey != d.keyring.getNewest().Record.PublicKey:
 		return fmt.Errorf("%w: %s is not the newest long-term key", ErrConflict, created.PublicKey)
 	case pendingCount >= MaxPendingCount:
 		return fmt.Errorf("%w: %d auctions are pending", ErrLimit, pendingCount)

@@ -11,7 +11,9 @@ import (
 
 const (
 	formatVersion = 1
-	maxNameSize   = 63
+	// substitutedVersion is the format of a certificate that has a Substitute.
+	substitutedVersion = 2
+	maxNameSize        = 63
 )
 
 const (
@@ -19,12 +21,16 @@ const (
 	kindLock
 	kindSharing
 	kindOmission
+	kindErasure
+	kindTakeover
 )
 
 func (*Change) getKind() uint8   { return kindChange }
 func (*Lock) getKind() uint8     { return kindLock }
 func (*Sharing) getKind() uint8  { return kindSharing }
 func (*Omission) getKind() uint8 { return kindOmission }
+func (*Erasure) getKind() uint8  { return kindErasure }
+func (*Takeover) getKind() uint8 { return kindTakeover }
 
 // codec either appends each visited field to data or fills it from data. One list of
 // fields per type thus defines both directions. Encoding does not write to a field.
@@ -147,6 +153,10 @@ func (c *codec) visitOperation(operation *Operation) {
 		*operation = &Sharing{}
 	case kindOmission:
 		*operation = &Omission{}
+	case kindErasure:
+		*operation = &Erasure{}
+	case kindTakeover:
+		*operation = &Takeover{}
 	default:
 		c.recordError(fmt.Errorf("unknown operation kind %d", kind))
 		return
@@ -203,6 +213,16 @@ func (s *Sharing) visitFields(c *codec) {
 
 func (o *Omission) visitFields(c *codec) { c.visitBytes(o[:]) }
 
+func (e *Erasure) visitFields(c *codec) {
+	visitIntegers(c, &e.Epoch)
+	c.visitVotes(&e.Approvals)
+}
+
+func (t *Takeover) visitFields(c *codec) {
+	visitIntegers(c, &t.RosterVersion)
+	c.visitVotes(&t.Approvals)
+}
+
 func (h *Header) visitFields(c *codec) {
 	visitIntegers(c, &h.Index)
 	c.visitBytes(h.Previous[:])
@@ -212,8 +232,13 @@ func (h *Header) visitFields(c *codec) {
 
 func (c *Certificate) visitFields(fields *codec) {
 	version := uint8(formatVersion)
-	if visitIntegers(fields, &version); version != formatVersion {
-		fields.recordError(fmt.Errorf("format version %d, expected %d", version, formatVersion))
+	if c.Substitute != nil {
+		version = substitutedVersion
+	}
+	if visitIntegers(fields, &version); version == substitutedVersion && fields.isParsing {
+		c.Substitute = &Takeover{}
+	} else if version != formatVersion && fields.isParsing {
+		fields.recordError(fmt.Errorf("format version %d, expected %d or %d", version, formatVersion, substitutedVersion))
 	}
 	c.Header.visitFields(fields)
 	visitList(fields, "operations", &c.Operations, MaxOperationCount, fields.visitOperation)
@@ -222,4 +247,7 @@ func (c *Certificate) visitFields(fields *codec) {
 	fields.visitVotes(&c.RegistryVotes)
 	fields.visitVotes(&c.CommitteeVotes)
 	fields.visitVotes(&c.SuccessorVotes)
+	if c.Substitute != nil {
+		c.Substitute.visitFields(fields)
+	}
 }

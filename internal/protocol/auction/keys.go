@@ -17,6 +17,8 @@ type Key struct {
 	Sharing      *network.VerifiedEpoch
 	CreatedRound network.Round
 	pendingCount int
+	// isDropped means that a Takeover has ended the key's life, whatever auctions are pending.
+	isDropped bool
 }
 
 // keyring holds the long-term keys and decides which committees vote.
@@ -42,18 +44,42 @@ func (k *keyring) findKey(publicKey network.G1) *Key {
 	return nil
 }
 
-func (k *keyring) getNewest() *network.VerifiedEpoch { return k.keys[len(k.keys)-1].Sharing }
+// getNewest returns the sharing of the key for new auctions. It is nil in an empty log, and from a Takeover that keeps no key until the next one.
+func (k *keyring) getNewest() *network.VerifiedEpoch {
+	for _, key := range slices.Backward(k.keys) {
+		if !key.isDropped {
+			return key.Sharing
+		}
+	}
+	return nil
+}
 
 func (k *keyring) listLiveKeys() []Key {
-	return slices.DeleteFunc(slices.Clone(k.keys), func(key Key) bool { return key.pendingCount == 0 && key.Sharing != k.getNewest() })
+	newest := k.getNewest()
+	return slices.DeleteFunc(slices.Clone(k.keys), func(key Key) bool { return key.isDropped || key.pendingCount == 0 && key.Sharing != newest })
+}
+
+// isLive reports whether sharing is the newest one of a live key.
+func (k *keyring) isLive(sharing *network.VerifiedEpoch) bool {
+	key := k.findKey(sharing.Record.PublicKey)
+	return key.Sharing == sharing && !key.isDropped && (key.pendingCount > 0 || sharing == k.getNewest())
+}
+
+// replaceCommittee keeps only the live keys that roster has. A key that is not live must not become the newest, because its shares may be erased.
+func (k *keyring) replaceCommittee(roster *network.Roster) {
+	keys := slices.Clone(k.keys)
+	for index, key := range k.keys {
+		keys[index].isDropped = !k.isLive(key.Sharing) || !HasSameKeypers(key.Sharing.Roster, roster)
+	}
+	k.keys, k.committee = keys, roster
 }
 
 // getSuccessor returns committee unless a handover is running.
 func (k *keyring) getSuccessor() *network.Roster {
-	if k.committee == nil || HasSameKeypers(k.committee, k.getNewest().Roster) {
-		return k.committee
+	if newest := k.getNewest(); newest != nil && !HasSameKeypers(k.committee, newest.Roster) {
+		return newest.Roster
 	}
-	return k.getNewest().Roster
+	return k.committee
 }
 
 // listUnsharedKeys returns the live keys that the successor lacks.
@@ -68,7 +94,8 @@ func (k *keyring) addSharing(sharing *network.VerifiedEpoch, round network.Round
 		return fmt.Errorf("sharing has epoch %d, expected one above %d", epoch, minimum)
 	case k.committee == nil:
 		k.committee = roster
-	case roster.Version < k.getNewest().Roster.Version:
+	case k.getNewest() != nil && roster.Version < k.getNewest().Roster.Version,
+		roster.Version < k.committee.Version && !HasSameKeypers(roster, k.committee):
 		return fmt.Errorf("sharing %d returns to roster version %d", epoch, roster.Version)
 	case successor != k.committee && !HasSameKeypers(roster, successor):
 		return fmt.Errorf("sharing %d is for roster version %d, but the handover to version %d is not finished", epoch, roster.Version, successor.Version)

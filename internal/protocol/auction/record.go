@@ -36,7 +36,7 @@ func (r *Record) ComputeHash(networkID network.Hash) network.Hash {
 	return builder.Sum()
 }
 
-// Operation is a *Change, a *Lock, a *Sharing or, in an excerpt, an *Omission.
+// Operation is a *Change, a *Lock, a *Sharing, an *Erasure, a *Takeover or, in an excerpt, an *Omission.
 type Operation interface {
 	encodable
 	getKind() uint8

@@ -22,11 +22,13 @@ type Sharings struct {
 	HeadHash  network.Hash
 	// LastEpoch is the highest epoch in the log. The log never takes a lower one.
 	LastEpoch network.Epoch
-	// Newest is the key for new auctions.
+	// Newest is the key for new auctions. Its sharing is nil if there is none.
 	Newest Key
-	// Successor and Unshared are as State.GetHandover.
-	Successor *network.Roster
-	Unshared  []Key
+	// Committee is as State.GetCommittee, and Successor and Unshared are as State.GetHandover.
+	Committee, Successor *network.Roster
+	Unshared             []Key
+	// LastEarlierLock is the last lock that names a sharing of other keypers than Successor's, or 0.
+	LastEarlierLock LockNumber
 	// Needed is in ascending order.
 	Needed []NeededSharing
 }
@@ -38,19 +40,27 @@ func (s *State) GetSharings(released LockNumber) *Sharings {
 		return summary
 	}
 	live := s.ListLiveKeys()
-	summary.Newest = live[len(live)-1]
+	if len(live) > 0 {
+		summary.Newest = live[len(live)-1]
+	}
+	summary.Committee = s.GetCommittee()
 	summary.Successor, summary.Unshared = s.GetHandover()
 	lastLocks := map[network.Epoch]LockNumber{}
 	for _, key := range live {
 		lastLocks[key.Sharing.Record.Epoch] = 0
 	}
-	for _, lock := range s.locks[min(released, LockNumber(len(s.locks))):] {
-		lastLocks[lock.Epoch] = lock.Number
+	for epoch, lock := range s.lastLocks {
+		if lock > released && !s.IsErased(epoch) {
+			lastLocks[epoch] = lock
+		}
 	}
 	previous := map[network.G1]*network.VerifiedEpoch{}
 	for _, sharing := range s.sharings {
 		if lastLock, isNeeded := lastLocks[sharing.Record.Epoch]; isNeeded {
 			summary.Needed = append(summary.Needed, NeededSharing{sharing, previous[sharing.Record.PublicKey], lastLock})
+		}
+		if !HasSameKeypers(sharing.Roster, summary.Successor) {
+			summary.LastEarlierLock = max(summary.LastEarlierLock, s.lastLocks[sharing.Record.Epoch])
 		}
 		previous[sharing.Record.PublicKey] = sharing
 	}
@@ -69,4 +79,15 @@ func (s *Sharings) FindNeeded(epoch network.Epoch) *NeededSharing {
 // again, so the answer is also safe for a copy of the log that is behind.
 func (s *Sharings) IsObsolete(epoch network.Epoch) bool {
 	return epoch <= s.LastEpoch && s.FindNeeded(epoch) == nil
+}
+
+// ListCommittees returns the rosters whose keypers the log or an unreleased lock needs. It may repeat one.
+func (s *Sharings) ListCommittees() (rosters []*network.Roster) {
+	if s.Committee == nil {
+		return nil
+	}
+	for _, sharing := range s.Needed {
+		rosters = append(rosters, sharing.Roster)
+	}
+	return append(rosters, s.Committee, s.Successor)
 }

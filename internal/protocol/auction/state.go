@@ -27,6 +27,9 @@ type State struct {
 	numbers    map[qualifiedName]Number
 	identities map[network.Hash]Number
 	sharings   []*network.VerifiedEpoch
+	// lastLocks and erased are indexed by the epoch of a sharing.
+	lastLocks map[network.Epoch]LockNumber
+	erased    map[network.Epoch]bool
 	// pending is in the order of compareOpenings, which is that of the future locks.
 	pending     []*Auction
 	eventCounts map[event]int
@@ -87,7 +90,7 @@ func (s *State) FindSharing(epoch network.Epoch) *network.VerifiedEpoch {
 	return getNumbered(s.sharings, uint64(index+1))
 }
 
-// ListLiveKeys returns the keys of the pending auctions and, as its last element, the one for new auctions.
+// ListLiveKeys returns the keys of the pending auctions and, as its last element, the one for new auctions. A Takeover can leave none.
 func (s *State) ListLiveKeys() []Key { return s.keyring.listLiveKeys() }
 
 // GetHandover returns the keys that await a resharing, and the only roster to which a keyper may deal them.
@@ -140,6 +143,7 @@ func (s *State) ApplyVerified(chain *network.Chain, certificate *Certificate) er
 		return certificate.wrapError(err)
 	}
 	if s.numbers == nil {
+		s.lastLocks, s.erased = map[network.Epoch]LockNumber{}, map[network.Epoch]bool{}
 		s.numbers, s.identities, s.eventCounts = map[qualifiedName]Number{}, map[network.Hash]Number{}, map[event]int{}
 	}
 	s.head, s.hash, s.keyring = certificate.Header, certificate.ComputeHash(chain.ID), draft.keyring
@@ -147,6 +151,7 @@ func (s *State) ApplyVerified(chain *network.Chain, certificate *Certificate) er
 	if draft.sharing != nil {
 		s.sharings = append(s.sharings, draft.sharing)
 	}
+	s.eraseSharings(chain, certificate)
 	for _, next := range draft.results {
 		s.storeAuction(next)
 	}
@@ -170,6 +175,6 @@ func (s *State) storeAuction(next *Auction) {
 		index, _ := slices.BinarySearchFunc(s.pending, next, compareOpenings)
 		s.pending = slices.Insert(s.pending, index, next)
 	} else if next.Status == StatusLocked {
-		s.locks = append(s.locks, next.Lock)
+		s.locks, s.lastLocks[next.Lock.Epoch] = append(s.locks, next.Lock), next.Lock.Number
 	}
 }

@@ -38,5 +38,10 @@ func TestVectors(t *testing.T) {
 		require.NoError(t, err)
 		vectors[name] = map[string]any{"identity": current.Identity, "public_key": current.PublicKey, "excerpts": encoded}
 	}
+	// The lock's record again, as if the old committee had been lost.
+	substituted := log.Records[len(log.Records)-1].MakeExcerpt(log.FindAuction("tender").Number)
+	substituted.CommitteeVotes, substituted.SuccessorVotes, substituted.Substitute = substituted.SuccessorVotes, nil, signTakeover(log, 3)
+	require.NoError(t, substituted.VerifyFinal(log.Chain))
+	vectors["substituted_lock"] = hex.EncodeToString(substituted.Encode())
 	log.CheckVectors("../../../testdata/vectors/auction_records.json", vectors)
 }

@@ -24,9 +24,27 @@ func (m *Machine) GetUnfinished() roundset.Set {
 
 // FindUnadvertisedHoles returns the other rounds that the node lacks, if range sync has no source for them.
 func (m *Machine) FindUnadvertisedHoles() roundset.Set {
-	holes := m.getMissing(min(max(m.releasedThrough, m.erasedThrough), m.trigger))
+	return m.subtractAdvertised(m.getMissing(min(max(m.releasedThrough, m.erasedThrough), m.trigger)))
+}
+
+func (m *Machine) subtractAdvertised(holes roundset.Set) roundset.Set {
 	for _, source := range m.peers {
 		holes = holes.Subtract(source.advertised)
 	}
 	return holes
+}
+
+// FindUnavailable returns the triggered candidates that the node lacks and no peer advertises. It returns
+// none unless the node hears from a threshold of roster's keypers, since it may be the one that is cut off.
+func (m *Machine) FindUnavailable(candidates roundset.Set, roster *network.Roster) roundset.Set {
+	liveCount := 0
+	for _, member := range roster.Keypers {
+		if keyper := m.peersByIdentity[member.Identity]; member.Identity == m.config.Self || keyper != nil && keyper.live {
+			liveCount++
+		}
+	}
+	if liveCount < roster.Threshold {
+		return nil
+	}
+	return m.subtractAdvertised(m.getMissing(m.trigger).Intersect(candidates))
 }

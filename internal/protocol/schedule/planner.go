@@ -55,6 +55,8 @@ func (o *Observation) countConnected(roster *network.Roster) (count int) {
 type Planner struct {
 	// EpochsAhead is the number of epoch durations that the schedule keeps ahead of the due round.
 	EpochsAhead uint64
+	// HasUpgradedKeypers allows more than MaxBoardCount boards of long-term keys. A keyper of wire level 5 ignores such a board head.
+	HasUpgradedKeypers bool
 
 	// firstPlanAt is the lowest agreed time of any Plan.
 	firstPlanAt time.Time

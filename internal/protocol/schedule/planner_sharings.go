@@ -13,6 +13,8 @@ import (
 const (
 	// LongTermKeyAge is the age at which a long-term key is replaced for new auctions.
 	LongTermKeyAge = 30 * 24 * time.Hour
+	// MaxSharingBoardCount bounds the boards of long-term keys. Each change of the committee can add a live key for up to auction.MaxDuration.
+	MaxSharingBoardCount = 1024
 	// maxCoveredShareCount bounds dealers times covered members. At 4 KiB each, the board fits one file at every keyper.
 	maxCoveredShareCount = 32 << 10
 )
@@ -32,7 +34,7 @@ func findSharingGoal(s *State, log *auction.Sharings, now time.Time) *sharingGoa
 		return &sharingGoal{log.Successor, log.Unshared[0].Sharing}
 	case log.Successor == nil && !s.header.GetIsSharingRequested():
 		return nil
-	case log.Successor == nil, !auction.HasSameKeypers(log.Successor, latest),
+	case log.Newest.Sharing == nil, !auction.HasSameKeypers(log.Successor, latest),
 		now.Sub(s.chain.Genesis.GetTriggerTime(log.Newest.CreatedRound)) >= LongTermKeyAge:
 		return &sharingGoal{roster: latest}
 	}
@@ -58,12 +60,24 @@ func (p *Planner) PlanSharing(s *State, log *auction.Sharings, observation Obser
 	}
 	goal := findSharingGoal(s, log, observation.Now)
 	switch {
-	case goal == nil || len(s.sharings.boards) >= MaxBoardCount:
+	case goal == nil || !p.hasRoomForSharing(s, goal):
 		return nil, true
 	case last != nil && last.GetSession().GetEpoch() > log.LastEpoch && goal.matchesSession(last.GetSession()):
 		return nil, false // The log is about to record it.
 	}
 	return p.planSharingStart(s, log, goal, observation), false
+}
+
+// hasRoomForSharing keeps the last board for a resharing, because only that lets the boards of live keys be pruned.
+func (p *Planner) hasRoomForSharing(s *State, goal *sharingGoal) bool {
+	limit := MaxBoardCount
+	if p.HasUpgradedKeypers {
+		limit = MaxSharingBoardCount
+	}
+	if goal.previous == nil {
+		limit--
+	}
+	return len(s.sharings.boards) < limit
 }
 
 func (p *Planner) planSharingStart(s *State, log *auction.Sharings, goal *sharingGoal, observation Observation) *peerpb.RegistryCommand {

@@ -40,6 +40,7 @@ func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 		return nil, err
 	}
 	chain, version, sharings := s.Follower.GetChain(), s.Follower.GetConfirmedMark().RosterVersion, s.ListSharings()
+	takeover, _ := s.Auctions.GetTakeover()
 	result := &draft{verdicts: map[*request]error{}}
 	s.Auctions.View(func(state *auction.State) {
 		var next *auction.Draft
@@ -47,10 +48,16 @@ func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 		if next, err = state.NewDraft(chain, version, result.round); err != nil {
 			return
 		}
+		if takeover != nil {
+			if err = next.AddTakeover(takeover); err != nil {
+				return
+			}
+		}
 		for next.AddLock() == nil {
 			continue
 		}
 		s.sharings.addFirstValid(state, next, version, sharings)
+		s.addErasure(state, next)
 		for _, waiting := range requests {
 			if waiting.revocation != nil {
 				result.verdicts[waiting] = waiting.revocation

@@ -63,7 +63,10 @@ type Config struct {
 	ListSharings func() []network.EndorsedEpoch
 	// RequestKey has the keypers make the first long-term key.
 	RequestKey func(context.Context) error
-	IsRevoked  func(marketID network.Hash, id credential.ID) (bool, error)
+	// RecordsErasures and CheckPeersUpgraded say whether the other nodes can follow an erasure, and a takeover.
+	RecordsErasures    func() bool
+	CheckPeersUpgraded func() error
+	IsRevoked          func(marketID network.Hash, id credential.ID) (bool, error)
 }
 
 // sequencer is the leader's loop. Only that goroutine uses the fields that have no lock of their own.
@@ -77,6 +80,8 @@ type sequencer struct {
 	triggers   <-chan struct{}
 	// term is the Raft term in which proposals holds a ballot, or 0.
 	term uint64
+	// erasure is approved and waits for a record, or is nil.
+	erasure atomic.Pointer[auction.Erasure]
 	// failure is the error of the last attempt, or nil.
 	failure  atomic.Pointer[error]
 	duration prometheus.Histogram
@@ -101,7 +106,9 @@ func Start(config Config) {
 			status.Warnings = append(status.Warnings, "no auction can be changed or locked: "+(*failure).Error())
 		}
 	})
+	config.OnStatus(config.Auctions.WarnOfUnreachableCommittee)
 	config.Go("auction sequencer", s.run)
+	config.Go("auction approvals", s.runApprovals)
 }
 
 func (s *sequencer) run(ctx context.Context) error {
@@ -200,13 +207,15 @@ func (s *sequencer) finishRecord(ctx context.Context, probed *auction.Certificat
 	chain := s.Follower.GetChain()
 	record := &auction.Certificate{Record: probed.Record, ProbeVotes: probed.ProbeVotes, RegistryVersion: s.Follower.GetConfirmedMark().RosterVersion}
 	hash := record.ComputeHash(chain.ID)
+	committees := []voteList{{record.CommitteeVersion, &record.CommitteeVotes}}
+	if takeover, _ := s.Auctions.GetTakeover(); takeover != nil && record.CommitteeVersion != takeover.RosterVersion {
+		record.Substitute, committees[0].version = takeover, takeover.RosterVersion
+	} else if record.SuccessorVersion != record.CommitteeVersion {
+		committees = append(committees, voteList{record.SuccessorVersion, &record.SuccessorVotes})
+	}
 	decision := signatureRequest{transport.KindAuctionSign, record.Encode(), network.RoleRegistry, auction.ComputeDecisionDigest(hash, record.RegistryVersion)}
 	if err := decision.collect(ctx, s.Mesh, chain, voteList{record.RegistryVersion, &record.RegistryVotes}); err != nil {
 		return err
-	}
-	committees := []voteList{{record.CommitteeVersion, &record.CommitteeVotes}}
-	if record.SuccessorVersion != record.CommitteeVersion {
-		committees = append(committees, voteList{record.SuccessorVersion, &record.SuccessorVotes})
 	}
 	vote := signatureRequest{transport.KindAuctionSign, record.Encode(), network.RoleKeyper, hash}
 	if err := vote.collect(ctx, s.Caller, chain, committees...); err != nil {

@@ -165,6 +165,130 @@ func (x *HandOverAttestationsResponse) GetTimeMs() uint64 {
 	return 0
 }
 
+type HandOverLockAttestationsRequest struct {
+	state    protoimpl.MessageState       `protogen:"open.v1"`
+	Handover *HandOverAttestationsRequest `protobuf:"bytes,1,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The keyper's last auction record and its latest roster.
+	RecordIndex   uint64 `protobuf:"varint,2,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	RosterVersion uint64 `protobuf:"varint,3,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOverLockAttestationsRequest) Reset() {
+	*x = HandOverLockAttestationsRequest{}
+	mi := &file_tuvalo_peer_v1_handover_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOverLockAttestationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOverLockAttestationsRequest) ProtoMessage() {}
+
+func (x *HandOverLockAttestationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_handover_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOverLockAttestationsRequest.ProtoReflect.Descriptor instead.
+func (*HandOverLockAttestationsRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_handover_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HandOverLockAttestationsRequest) GetHandover() *HandOverAttestationsRequest {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+func (x *HandOverLockAttestationsRequest) GetRecordIndex() uint64 {
+	if x != nil {
+		return x.RecordIndex
+	}
+	return 0
+}
+
+func (x *HandOverLockAttestationsRequest) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+type HandOverLockAttestationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has no entry, because the auction log proves the locks.
+	Handover *HandOverAttestationsResponse `protobuf:"bytes,1,opt,name=handover,proto3" json:"handover,omitempty"`
+	// Some final records after `record_index`.
+	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// The auctions still need the keyper's committee.
+	IsCommitteeNeeded bool `protobuf:"varint,3,opt,name=is_committee_needed,json=isCommitteeNeeded,proto3" json:"is_committee_needed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *HandOverLockAttestationsResponse) Reset() {
+	*x = HandOverLockAttestationsResponse{}
+	mi := &file_tuvalo_peer_v1_handover_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOverLockAttestationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOverLockAttestationsResponse) ProtoMessage() {}
+
+func (x *HandOverLockAttestationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_handover_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOverLockAttestationsResponse.ProtoReflect.Descriptor instead.
+func (*HandOverLockAttestationsResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_handover_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HandOverLockAttestationsResponse) GetHandover() *HandOverAttestationsResponse {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+func (x *HandOverLockAttestationsResponse) GetRecords() [][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *HandOverLockAttestationsResponse) GetIsCommitteeNeeded() bool {
+	if x != nil {
+		return x.IsCommitteeNeeded
+	}
+	return false
+}
+
 var File_tuvalo_peer_v1_handover_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_handover_proto_rawDesc = "" +
@@ -182,9 +306,18 @@ const file_tuvalo_peer_v1_handover_proto_rawDesc = "" +
 	"next_round\x18\x02 \x01(\x04R\tnextRound\x12.\n" +
 	"\breleases\x18\x03 \x03(\v2\x12.tuvalo.v1.ReleaseR\breleases\x123\n" +
 	"\x05entry\x18\x04 \x01(\v2\x1d.tuvalo.peer.v1.ScheduleEntryR\x05entry\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs2\x84\x01\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\"\xb4\x01\n" +
+	"\x1fHandOverLockAttestationsRequest\x12G\n" +
+	"\bhandover\x18\x01 \x01(\v2+.tuvalo.peer.v1.HandOverAttestationsRequestR\bhandover\x12!\n" +
+	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\x12%\n" +
+	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\"\xb6\x01\n" +
+	" HandOverLockAttestationsResponse\x12H\n" +
+	"\bhandover\x18\x01 \x01(\v2,.tuvalo.peer.v1.HandOverAttestationsResponseR\bhandover\x12\x18\n" +
+	"\arecords\x18\x02 \x03(\fR\arecords\x12.\n" +
+	"\x13is_committee_needed\x18\x03 \x01(\bR\x11isCommitteeNeeded2\x83\x02\n" +
 	"\x0fHandoverService\x12q\n" +
-	"\x14HandOverAttestations\x12+.tuvalo.peer.v1.HandOverAttestationsRequest\x1a,.tuvalo.peer.v1.HandOverAttestationsResponseB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
+	"\x14HandOverAttestations\x12+.tuvalo.peer.v1.HandOverAttestationsRequest\x1a,.tuvalo.peer.v1.HandOverAttestationsResponse\x12}\n" +
+	"\x18HandOverLockAttestations\x12/.tuvalo.peer.v1.HandOverLockAttestationsRequest\x1a0.tuvalo.peer.v1.HandOverLockAttestationsResponseB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_handover_proto_rawDescOnce sync.Once
@@ -198,25 +331,31 @@ func file_tuvalo_peer_v1_handover_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_handover_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tuvalo_peer_v1_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tuvalo_peer_v1_handover_proto_goTypes = []any{
-	(*HandOverAttestationsRequest)(nil),  // 0: tuvalo.peer.v1.HandOverAttestationsRequest
-	(*HandOverAttestationsResponse)(nil), // 1: tuvalo.peer.v1.HandOverAttestationsResponse
-	(*RoundAttestation)(nil),             // 2: tuvalo.peer.v1.RoundAttestation
-	(*v1.Release)(nil),                   // 3: tuvalo.v1.Release
-	(*ScheduleEntry)(nil),                // 4: tuvalo.peer.v1.ScheduleEntry
+	(*HandOverAttestationsRequest)(nil),      // 0: tuvalo.peer.v1.HandOverAttestationsRequest
+	(*HandOverAttestationsResponse)(nil),     // 1: tuvalo.peer.v1.HandOverAttestationsResponse
+	(*HandOverLockAttestationsRequest)(nil),  // 2: tuvalo.peer.v1.HandOverLockAttestationsRequest
+	(*HandOverLockAttestationsResponse)(nil), // 3: tuvalo.peer.v1.HandOverLockAttestationsResponse
+	(*RoundAttestation)(nil),                 // 4: tuvalo.peer.v1.RoundAttestation
+	(*v1.Release)(nil),                       // 5: tuvalo.v1.Release
+	(*ScheduleEntry)(nil),                    // 6: tuvalo.peer.v1.ScheduleEntry
 }
 var file_tuvalo_peer_v1_handover_proto_depIdxs = []int32{
-	2, // 0: tuvalo.peer.v1.HandOverAttestationsRequest.attestations:type_name -> tuvalo.peer.v1.RoundAttestation
-	3, // 1: tuvalo.peer.v1.HandOverAttestationsResponse.releases:type_name -> tuvalo.v1.Release
-	4, // 2: tuvalo.peer.v1.HandOverAttestationsResponse.entry:type_name -> tuvalo.peer.v1.ScheduleEntry
-	0, // 3: tuvalo.peer.v1.HandoverService.HandOverAttestations:input_type -> tuvalo.peer.v1.HandOverAttestationsRequest
-	1, // 4: tuvalo.peer.v1.HandoverService.HandOverAttestations:output_type -> tuvalo.peer.v1.HandOverAttestationsResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: tuvalo.peer.v1.HandOverAttestationsRequest.attestations:type_name -> tuvalo.peer.v1.RoundAttestation
+	5, // 1: tuvalo.peer.v1.HandOverAttestationsResponse.releases:type_name -> tuvalo.v1.Release
+	6, // 2: tuvalo.peer.v1.HandOverAttestationsResponse.entry:type_name -> tuvalo.peer.v1.ScheduleEntry
+	0, // 3: tuvalo.peer.v1.HandOverLockAttestationsRequest.handover:type_name -> tuvalo.peer.v1.HandOverAttestationsRequest
+	1, // 4: tuvalo.peer.v1.HandOverLockAttestationsResponse.handover:type_name -> tuvalo.peer.v1.HandOverAttestationsResponse
+	0, // 5: tuvalo.peer.v1.HandoverService.HandOverAttestations:input_type -> tuvalo.peer.v1.HandOverAttestationsRequest
+	2, // 6: tuvalo.peer.v1.HandoverService.HandOverLockAttestations:input_type -> tuvalo.peer.v1.HandOverLockAttestationsRequest
+	1, // 7: tuvalo.peer.v1.HandoverService.HandOverAttestations:output_type -> tuvalo.peer.v1.HandOverAttestationsResponse
+	3, // 8: tuvalo.peer.v1.HandoverService.HandOverLockAttestations:output_type -> tuvalo.peer.v1.HandOverLockAttestationsResponse
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_handover_proto_init() }
@@ -232,7 +371,7 @@ func file_tuvalo_peer_v1_handover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_handover_proto_rawDesc), len(file_tuvalo_peer_v1_handover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,8 +4,9 @@ import { type Chain, verifyVotes } from "./chain.js";
 import { type Bytes, Digest, encodeHex, G1_SIZE, HASH_SIZE } from "./digest.js";
 import { VerificationError } from "./errors.js";
 import type { Vote } from "./generated/tuvalo/v1/network_pb.js";
+import { computeRosterHash } from "./roster.js";
 
-const FORMAT_VERSION = 1;
+const [FORMAT_VERSION, SUBSTITUTED_VERSION] = [1, 2];
 const SIGNATURE_SIZE = 64;
 const [CHANGE_KIND, LOCK_KIND, OMISSION_KIND] = [1, 2, 4];
 const ACTIONS = [undefined, "create", "postpone", "halt", "resume", "cancel"] as const;
@@ -48,6 +49,8 @@ export interface Auction {
   incompleteClosingRounds?: number[];
   /** One gateway's word that an earlier command of the exchange may still change the auction, once enough keypers are up. */
   undecided?: boolean;
+  /** One gateway's word that the auction takes no bids and cannot open, because its committee or its release was lost. */
+  keyLost?: boolean;
   /** Set once the auction is locked. */
   lockNumber?: number;
 }
@@ -119,6 +122,7 @@ function applyLock(reader: Reader, current: Auction | undefined): Auction {
 async function verifyRecordVotes(chain: Chain, reader: Reader, subject: string, hash: Bytes, [recordVersion, committeeVersion, successorVersion]: number[]): Promise<void> {
   const [probeVotes, registryVersion, registryVotes] = [reader.readVotes(), reader.readInteger(), reader.readVotes()];
   const [committeeVotes, successorVotes] = [reader.readVotes(), reader.readVotes()];
+  const takeover = reader.bytes[0] === SUBSTITUTED_VERSION && { version: reader.readInteger(), approvals: reader.readVotes() };
   if (reader.offset < reader.bytes.length || committeeVersion > successorVersion || successorVersion > recordVersion || recordVersion > registryVersion) {
     throw new VerificationError(`${subject} has trailing bytes or decreasing roster versions`);
   }
@@ -126,21 +130,29 @@ async function verifyRecordVotes(chain: Chain, reader: Reader, subject: string, 
     const { registries } = chain.getRoster(version);
     await verifyVotes(subject, registries, votes, digest.sum(), Math.floor(registries.length / 2) + 1);
   };
-  const verifyCommittee = async (version: number, votes: Vote[]) => {
+  const verifyCommittee = async (version: number, votes: Vote[], message = hash) => {
     const { keypers, threshold } = chain.getRoster(version);
-    await verifyVotes(subject, keypers, votes, hash, threshold);
+    await verifyVotes(subject, keypers, votes, message, threshold);
+  };
+  const verifyKeypers = async () => {
+    if (!takeover) return Promise.all([verifyCommittee(committeeVersion, committeeVotes), successorVersion === committeeVersion || verifyCommittee(successorVersion, successorVotes)]);
+    // The keypers of the registry's roster have voted in place of a committee that was lost.
+    if (takeover.version < successorVersion || takeover.version > registryVersion) throw new VerificationError(`${subject} has a takeover by roster version ${takeover.version}`);
+    const approval = chain.startDigest("tuvalo/auction-takeover/v1").addFixed(computeRosterHash(chain.getRoster(takeover.version))).sum();
+    return Promise.all([verifyCommittee(registryVersion, takeover.approvals, approval), verifyCommittee(registryVersion, committeeVotes)]);
   };
   await Promise.all([
     verifyRegistry(registryVersion, registryVotes, new Digest("tuvalo/auction-decision/v1").addFixed(hash).addUint64(registryVersion)),
     verifyRegistry(recordVersion, probeVotes, new Digest("tuvalo/auction-probe/v1").addFixed(hash)),
-    verifyCommittee(committeeVersion, committeeVotes),
-    successorVersion === committeeVersion || verifyCommittee(successorVersion, successorVotes),
+    verifyKeypers(),
   ]);
 }
 
 async function applyExcerpt(chain: Chain, excerpt: Uint8Array, previous: Auction | undefined): Promise<Auction | undefined> {
   const reader = new Reader(excerpt);
-  if (reader.readInteger(1) !== FORMAT_VERSION) throw new VerificationError(`an auction record has format version ${excerpt[0]}, expected ${FORMAT_VERSION}`);
+  if (![FORMAT_VERSION, SUBSTITUTED_VERSION].includes(reader.readInteger(1))) {
+    throw new VerificationError(`an auction record has format version ${excerpt[0]}, expected ${FORMAT_VERSION} or ${SUBSTITUTED_VERSION}`);
+  }
   const subject = `auction record ${reader.readInteger()}`;
   reader.readBytes(HASH_SIZE + 8); // The preceding record's hash, and the round.
   const rosterVersions = [reader.readInteger(), reader.readInteger(), reader.readInteger()];

@@ -74,7 +74,7 @@ export class AuctionCache {
       checkAuctionKey(locked, key);
       return key;
     });
-    return this.#keyQueries.runQuery(caller, locked.name, (scope) => this.#keyPolls.run(scope, locked.openingRound, fetchKey));
+    return this.#keyQueries.runQuery(caller, locked.name, (scope) => this.#keyPolls.run(scope, locked.openingRound, fetchKey)).catch(rethrowKeyLoss);
   }
 
   #queryState(scope: Scope, name: string, plan?: Pick<CallPlan, "first">): Promise<Auction> {
@@ -93,8 +93,8 @@ export class AuctionCache {
       if (countSteps(state) > countSteps(this.#states.get(name))) this.#states.set(name, structuredClone(state));
       if (this.#states.size > MAX_CACHED_AUCTIONS) this.#states.delete(this.#states.keys().next().value ?? "");
       this.cutoffMarginMs = cutoffMarginMs;
-      return { ...state, undecided, incompleteClosingRounds: summary?.incompleteClosingRounds.map(Number) ?? [] };
-    }).catch((error: unknown) => {
+      return { ...state, ...(summary?.keyLost && { keyLost: true }), undecided, incompleteClosingRounds: summary?.incompleteClosingRounds.map(Number) ?? [] };
+    }).catch(rethrowKeyLoss).catch((error: unknown) => {
       throw hasCode(error, Code.NotFound) ? new RefusalError("unknown_auction", error.rawMessage) : error;
     });
   }
@@ -131,4 +131,9 @@ export class AuctionCache {
     const { auctions } = await fetchAuctionPage(this.nodes, scope, afterNumber, onlyPending);
     return auctions.map(({ name, number }) => ({ name, number: Number(number) }));
   }
+}
+
+/** A wait for an auction's next state or for its key has no other precondition. */
+function rethrowKeyLoss(error: unknown): never {
+  throw hasCode(error, Code.FailedPrecondition) ? new RefusalError("auction_key_lost", error.rawMessage) : error;
 }

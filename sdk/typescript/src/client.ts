@@ -419,7 +419,7 @@ export class Client {
 
   /**
    * Is `checkBid` for the bid of an auction. It waits for the opening, by default without a timeout, because the auction may be postponed.
-   * It throws a `RefusalError` with the reason `auction_cancelled` if the key will never be released.
+   * It throws a `RefusalError` with the reason `auction_cancelled` or `auction_key_lost` if the key will never be released.
    */
   async checkAuctionBid(bid: SealedBid, options?: Omit<CheckOptions, "includeDenials">): Promise<CheckedAuctionBid> {
     if (!bid.isAuction) throw new TypeError("the bid is for a round; use checkBid");

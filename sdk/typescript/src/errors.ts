@@ -21,6 +21,7 @@ export type RefusalReason =
   | "unknown_auction"
   | "auction_halted"
   | "auction_cancelled"
+  | "auction_key_lost"
   | "unspecified";
 
 /** The limit behind a `rate_limited` refusal. */

@@ -59,3 +59,10 @@ test("an auction's bid has the bytes of the Go code, and opens only with the auc
     assert.throws(() => checkAuctionKey(selected.auction, decodeHex(readVectors("bid").round_key)), VerificationError);
   }
 });
+
+test("a lock with substitute votes needs the approvals of a takeover", async () => {
+  const [commands, lock] = [tender.slice(0, -1), decodeHex(vectors.substituted_lock)];
+  assert.equal((await verifyHistory(chain, "tender", [...commands, lock])).status, "locked");
+  lock[lock.length - 40] ^= 1;
+  await assert.rejects(verifyHistory(chain, "tender", [...commands, lock]), { name: "VerificationError" });
+});

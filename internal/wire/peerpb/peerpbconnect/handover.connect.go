@@ -38,11 +38,16 @@ const (
 	// HandoverServiceHandOverAttestationsProcedure is the fully-qualified name of the HandoverService's
 	// HandOverAttestations RPC.
 	HandoverServiceHandOverAttestationsProcedure = "/tuvalo.peer.v1.HandoverService/HandOverAttestations"
+	// HandoverServiceHandOverLockAttestationsProcedure is the fully-qualified name of the
+	// HandoverService's HandOverLockAttestations RPC.
+	HandoverServiceHandOverLockAttestationsProcedure = "/tuvalo.peer.v1.HandoverService/HandOverLockAttestations"
 )
 
 // HandoverServiceClient is a client for the tuvalo.peer.v1.HandoverService service.
 type HandoverServiceClient interface {
 	HandOverAttestations(context.Context, *connect.Request[peerpb.HandOverAttestationsRequest]) (*connect.Response[peerpb.HandOverAttestationsResponse], error)
+	// The same for auctions, with the numbers of locks as rounds. A gateway of wire level 5 lacks it.
+	HandOverLockAttestations(context.Context, *connect.Request[peerpb.HandOverLockAttestationsRequest]) (*connect.Response[peerpb.HandOverLockAttestationsResponse], error)
 }
 
 // NewHandoverServiceClient constructs a client for the tuvalo.peer.v1.HandoverService service. By
@@ -62,12 +67,19 @@ func NewHandoverServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(handoverServiceMethods.ByName("HandOverAttestations")),
 			connect.WithClientOptions(opts...),
 		),
+		handOverLockAttestations: connect.NewClient[peerpb.HandOverLockAttestationsRequest, peerpb.HandOverLockAttestationsResponse](
+			httpClient,
+			baseURL+HandoverServiceHandOverLockAttestationsProcedure,
+			connect.WithSchema(handoverServiceMethods.ByName("HandOverLockAttestations")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // handoverServiceClient implements HandoverServiceClient.
 type handoverServiceClient struct {
-	handOverAttestations *connect.Client[peerpb.HandOverAttestationsRequest, peerpb.HandOverAttestationsResponse]
+	handOverAttestations     *connect.Client[peerpb.HandOverAttestationsRequest, peerpb.HandOverAttestationsResponse]
+	handOverLockAttestations *connect.Client[peerpb.HandOverLockAttestationsRequest, peerpb.HandOverLockAttestationsResponse]
 }
 
 // HandOverAttestations calls tuvalo.peer.v1.HandoverService.HandOverAttestations.
@@ -75,9 +87,16 @@ func (c *handoverServiceClient) HandOverAttestations(ctx context.Context, req *c
 	return c.handOverAttestations.CallUnary(ctx, req)
 }
 
+// HandOverLockAttestations calls tuvalo.peer.v1.HandoverService.HandOverLockAttestations.
+func (c *handoverServiceClient) HandOverLockAttestations(ctx context.Context, req *connect.Request[peerpb.HandOverLockAttestationsRequest]) (*connect.Response[peerpb.HandOverLockAttestationsResponse], error) {
+	return c.handOverLockAttestations.CallUnary(ctx, req)
+}
+
 // HandoverServiceHandler is an implementation of the tuvalo.peer.v1.HandoverService service.
 type HandoverServiceHandler interface {
 	HandOverAttestations(context.Context, *connect.Request[peerpb.HandOverAttestationsRequest]) (*connect.Response[peerpb.HandOverAttestationsResponse], error)
+	// The same for auctions, with the numbers of locks as rounds. A gateway of wire level 5 lacks it.
+	HandOverLockAttestations(context.Context, *connect.Request[peerpb.HandOverLockAttestationsRequest]) (*connect.Response[peerpb.HandOverLockAttestationsResponse], error)
 }
 
 // NewHandoverServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -93,10 +112,18 @@ func NewHandoverServiceHandler(svc HandoverServiceHandler, opts ...connect.Handl
 		connect.WithSchema(handoverServiceMethods.ByName("HandOverAttestations")),
 		connect.WithHandlerOptions(opts...),
 	)
+	handoverServiceHandOverLockAttestationsHandler := connect.NewUnaryHandler(
+		HandoverServiceHandOverLockAttestationsProcedure,
+		svc.HandOverLockAttestations,
+		connect.WithSchema(handoverServiceMethods.ByName("HandOverLockAttestations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tuvalo.peer.v1.HandoverService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HandoverServiceHandOverAttestationsProcedure:
 			handoverServiceHandOverAttestationsHandler.ServeHTTP(w, r)
+		case HandoverServiceHandOverLockAttestationsProcedure:
+			handoverServiceHandOverLockAttestationsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -108,4 +135,8 @@ type UnimplementedHandoverServiceHandler struct{}
 
 func (UnimplementedHandoverServiceHandler) HandOverAttestations(context.Context, *connect.Request[peerpb.HandOverAttestationsRequest]) (*connect.Response[peerpb.HandOverAttestationsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.peer.v1.HandoverService.HandOverAttestations is not implemented"))
+}
+
+func (UnimplementedHandoverServiceHandler) HandOverLockAttestations(context.Context, *connect.Request[peerpb.HandOverLockAttestationsRequest]) (*connect.Response[peerpb.HandOverLockAttestationsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.peer.v1.HandoverService.HandOverLockAttestations is not implemented"))
 }

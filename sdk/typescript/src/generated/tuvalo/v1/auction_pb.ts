@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/auction.proto.
  */
 export const file_tuvalo_v1_auction: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvYXVjdGlvbi5wcm90bxIJdHV2YWxvLnYxIq4CCg5BdWN0aW9uU3VtbWFyeRIMCgRuYW1lGAEgASgJEg4KBm51bWJlchgCIAEoBBIQCghpZGVudGl0eRgDIAEoDBISCgpwdWJsaWNfa2V5GAQgASgMEiYKBXRlcm1zGAUgASgLMhcudHV2YWxvLnYxLkF1Y3Rpb25UZXJtcxIPCgd2ZXJzaW9uGAYgASgEEigKBnN0YXR1cxgHIAEoDjIYLnR1dmFsby52MS5BdWN0aW9uU3RhdHVzEhYKDmNsb3Npbmdfcm91bmRzGAggAygEEhUKDW9wZW5pbmdfcm91bmQYCSABKAQSEwoLbG9ja19udW1iZXIYCiABKAQSIQoZaW5jb21wbGV0ZV9jbG9zaW5nX3JvdW5kcxgLIAMoBBIOCgZoYWx0ZWQYDCABKAgipQEKDEF1Y3Rpb25UZXJtcxIWCg5lYXJsaWVzdF9yb3VuZBgBIAEoBBIUCgxsYXRlc3Rfcm91bmQYAiABKAQSMwoMYmVmb3JlX2Nsb3NlGAMgASgLMh0udHV2YWxvLnYxLkF1Y3Rpb25QZXJtaXNzaW9ucxIyCgthZnRlcl9jbG9zZRgEIAEoCzIdLnR1dmFsby52MS5BdWN0aW9uUGVybWlzc2lvbnMiRAoSQXVjdGlvblBlcm1pc3Npb25zEhAKCHBvc3Rwb25lGAEgASgIEgwKBGhhbHQYAiABKAgSDgoGY2FuY2VsGAMgASgIIi4KG1N1Ym1pdEF1Y3Rpb25Db21tYW5kUmVxdWVzdBIPCgdjb21tYW5kGAEgASgMIlwKHFN1Ym1pdEF1Y3Rpb25Db21tYW5kUmVzcG9uc2USEAoIZXhjZXJwdHMYASADKAwSKgoHcmVmdXNhbBgCIAEoCzIZLnR1dmFsby52MS5BdWN0aW9uUmVmdXNhbCJSCg5BdWN0aW9uUmVmdXNhbBIvCgZyZWFzb24YASABKA4yHy50dXZhbG8udjEuQXVjdGlvblJlZnVzYWxSZWFzb24SDwoHbWVzc2FnZRgCIAEoCSJWChFHZXRBdWN0aW9uUmVxdWVzdBIMCgRuYW1lGAEgASgJEhUKDWtub3duX3ZlcnNpb24YAiABKAQSHAoUc2tpcF91bmRlY2lkZWRfY2hlY2sYAyABKAgifwoSR2V0QXVjdGlvblJlc3BvbnNlEioKB2F1Y3Rpb24YASABKAsyGS50dXZhbG8udjEuQXVjdGlvblN1bW1hcnkSEAoIZXhjZXJwdHMYAiADKAwSEQoJdW5kZWNpZGVkGAMgASgIEhgKEGN1dG9mZl9tYXJnaW5fbXMYBCABKA0iWgoTTGlzdEF1Y3Rpb25zUmVxdWVzdBIUCgxhZnRlcl9udW1iZXIYASABKAQSFAoMb25seV9wZW5kaW5nGAIgASgIEhcKD2NoZWNrX3VuZGVjaWRlZBgDIAEoCCJWChRMaXN0QXVjdGlvbnNSZXNwb25zZRIrCghhdWN0aW9ucxgBIAMoCzIZLnR1dmFsby52MS5BdWN0aW9uU3VtbWFyeRIRCgl1bmRlY2lkZWQYAiABKAgiFgoUR2V0QXVjdGlvbktleVJlcXVlc3QiKwoVR2V0QXVjdGlvbktleVJlc3BvbnNlEhIKCnB1YmxpY19rZXkYASABKAwqoQEKDUF1Y3Rpb25TdGF0dXMSHgoaQVVDVElPTl9TVEFUVVNfVU5TUEVDSUZJRUQQABIcChhBVUNUSU9OX1NUQVRVU19TQ0hFRFVMRUQQARIZChVBVUNUSU9OX1NUQVRVU19IQUxURUQQAhIcChhBVUNUSU9OX1NUQVRVU19DQU5DRUxMRUQQAxIZChVBVUNUSU9OX1NUQVRVU19MT0NLRUQQBCrPAgoUQXVjdGlvblJlZnVzYWxSZWFzb24SJgoiQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9VTlNQRUNJRklFRBAAEiQKIEFVQ1RJT05fUkVGVVNBTF9SRUFTT05fTUFMRk9STUVEEAESJwojQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9VTkFVVEhPUklaRUQQAhIqCiZBVUNUSU9OX1JFRlVTQUxfUkVBU09OX1VOS05PV05fQVVDVElPThADEiMKH0FVQ1RJT05fUkVGVVNBTF9SRUFTT05fQ09ORkxJQ1QQBBIjCh9BVUNUSU9OX1JFRlVTQUxfUkVBU09OX1RPT19MQVRFEAUSKAokQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9BR0FJTlNUX1RFUk1TEAYSIAocQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9MSU1JVBAHMvMCCg5BdWN0aW9uU2VydmljZRJnChRTdWJtaXRBdWN0aW9uQ29tbWFuZBImLnR1dmFsby52MS5TdWJtaXRBdWN0aW9uQ29tbWFuZFJlcXVlc3QaJy50dXZhbG8udjEuU3VibWl0QXVjdGlvbkNvbW1hbmRSZXNwb25zZRJOCgpHZXRBdWN0aW9uEhwudHV2YWxvLnYxLkdldEF1Y3Rpb25SZXF1ZXN0Gh0udHV2YWxvLnYxLkdldEF1Y3Rpb25SZXNwb25zZSIDkAIBElQKDExpc3RBdWN0aW9ucxIeLnR1dmFsby52MS5MaXN0QXVjdGlvbnNSZXF1ZXN0Gh8udHV2YWxvLnYxLkxpc3RBdWN0aW9uc1Jlc3BvbnNlIgOQAgESUgoNR2V0QXVjdGlvbktleRIfLnR1dmFsby52MS5HZXRBdWN0aW9uS2V5UmVxdWVzdBogLnR1dmFsby52MS5HZXRBdWN0aW9uS2V5UmVzcG9uc2VCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw");
+  fileDesc("Chd0dXZhbG8vdjEvYXVjdGlvbi5wcm90bxIJdHV2YWxvLnYxIsACCg5BdWN0aW9uU3VtbWFyeRIMCgRuYW1lGAEgASgJEg4KBm51bWJlchgCIAEoBBIQCghpZGVudGl0eRgDIAEoDBISCgpwdWJsaWNfa2V5GAQgASgMEiYKBXRlcm1zGAUgASgLMhcudHV2YWxvLnYxLkF1Y3Rpb25UZXJtcxIPCgd2ZXJzaW9uGAYgASgEEigKBnN0YXR1cxgHIAEoDjIYLnR1dmFsby52MS5BdWN0aW9uU3RhdHVzEhYKDmNsb3Npbmdfcm91bmRzGAggAygEEhUKDW9wZW5pbmdfcm91bmQYCSABKAQSEwoLbG9ja19udW1iZXIYCiABKAQSIQoZaW5jb21wbGV0ZV9jbG9zaW5nX3JvdW5kcxgLIAMoBBIOCgZoYWx0ZWQYDCABKAgSEAoIa2V5X2xvc3QYDSABKAgiEAoOQXVjdGlvbktleUxvc3QipQEKDEF1Y3Rpb25UZXJtcxIWCg5lYXJsaWVzdF9yb3VuZBgBIAEoBBIUCgxsYXRlc3Rfcm91bmQYAiABKAQSMwoMYmVmb3JlX2Nsb3NlGAMgASgLMh0udHV2YWxvLnYxLkF1Y3Rpb25QZXJtaXNzaW9ucxIyCgthZnRlcl9jbG9zZRgEIAEoCzIdLnR1dmFsby52MS5BdWN0aW9uUGVybWlzc2lvbnMiRAoSQXVjdGlvblBlcm1pc3Npb25zEhAKCHBvc3Rwb25lGAEgASgIEgwKBGhhbHQYAiABKAgSDgoGY2FuY2VsGAMgASgIIi4KG1N1Ym1pdEF1Y3Rpb25Db21tYW5kUmVxdWVzdBIPCgdjb21tYW5kGAEgASgMIlwKHFN1Ym1pdEF1Y3Rpb25Db21tYW5kUmVzcG9uc2USEAoIZXhjZXJwdHMYASADKAwSKgoHcmVmdXNhbBgCIAEoCzIZLnR1dmFsby52MS5BdWN0aW9uUmVmdXNhbCJSCg5BdWN0aW9uUmVmdXNhbBIvCgZyZWFzb24YASABKA4yHy50dXZhbG8udjEuQXVjdGlvblJlZnVzYWxSZWFzb24SDwoHbWVzc2FnZRgCIAEoCSJWChFHZXRBdWN0aW9uUmVxdWVzdBIMCgRuYW1lGAEgASgJEhUKDWtub3duX3ZlcnNpb24YAiABKAQSHAoUc2tpcF91bmRlY2lkZWRfY2hlY2sYAyABKAgifwoSR2V0QXVjdGlvblJlc3BvbnNlEioKB2F1Y3Rpb24YASABKAsyGS50dXZhbG8udjEuQXVjdGlvblN1bW1hcnkSEAoIZXhjZXJwdHMYAiADKAwSEQoJdW5kZWNpZGVkGAMgASgIEhgKEGN1dG9mZl9tYXJnaW5fbXMYBCABKA0iWgoTTGlzdEF1Y3Rpb25zUmVxdWVzdBIUCgxhZnRlcl9udW1iZXIYASABKAQSFAoMb25seV9wZW5kaW5nGAIgASgIEhcKD2NoZWNrX3VuZGVjaWRlZBgDIAEoCCJWChRMaXN0QXVjdGlvbnNSZXNwb25zZRIrCghhdWN0aW9ucxgBIAMoCzIZLnR1dmFsby52MS5BdWN0aW9uU3VtbWFyeRIRCgl1bmRlY2lkZWQYAiABKAgiFgoUR2V0QXVjdGlvbktleVJlcXVlc3QiKwoVR2V0QXVjdGlvbktleVJlc3BvbnNlEhIKCnB1YmxpY19rZXkYASABKAwqoQEKDUF1Y3Rpb25TdGF0dXMSHgoaQVVDVElPTl9TVEFUVVNfVU5TUEVDSUZJRUQQABIcChhBVUNUSU9OX1NUQVRVU19TQ0hFRFVMRUQQARIZChVBVUNUSU9OX1NUQVRVU19IQUxURUQQAhIcChhBVUNUSU9OX1NUQVRVU19DQU5DRUxMRUQQAxIZChVBVUNUSU9OX1NUQVRVU19MT0NLRUQQBCrPAgoUQXVjdGlvblJlZnVzYWxSZWFzb24SJgoiQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9VTlNQRUNJRklFRBAAEiQKIEFVQ1RJT05fUkVGVVNBTF9SRUFTT05fTUFMRk9STUVEEAESJwojQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9VTkFVVEhPUklaRUQQAhIqCiZBVUNUSU9OX1JFRlVTQUxfUkVBU09OX1VOS05PV05fQVVDVElPThADEiMKH0FVQ1RJT05fUkVGVVNBTF9SRUFTT05fQ09ORkxJQ1QQBBIjCh9BVUNUSU9OX1JFRlVTQUxfUkVBU09OX1RPT19MQVRFEAUSKAokQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9BR0FJTlNUX1RFUk1TEAYSIAocQVVDVElPTl9SRUZVU0FMX1JFQVNPTl9MSU1JVBAHMvMCCg5BdWN0aW9uU2VydmljZRJnChRTdWJtaXRBdWN0aW9uQ29tbWFuZBImLnR1dmFsby52MS5TdWJtaXRBdWN0aW9uQ29tbWFuZFJlcXVlc3QaJy50dXZhbG8udjEuU3VibWl0QXVjdGlvbkNvbW1hbmRSZXNwb25zZRJOCgpHZXRBdWN0aW9uEhwudHV2YWxvLnYxLkdldEF1Y3Rpb25SZXF1ZXN0Gh0udHV2YWxvLnYxLkdldEF1Y3Rpb25SZXNwb25zZSIDkAIBElQKDExpc3RBdWN0aW9ucxIeLnR1dmFsby52MS5MaXN0QXVjdGlvbnNSZXF1ZXN0Gh8udHV2YWxvLnYxLkxpc3RBdWN0aW9uc1Jlc3BvbnNlIgOQAgESUgoNR2V0QXVjdGlvbktleRIfLnR1dmFsby52MS5HZXRBdWN0aW9uS2V5UmVxdWVzdBogLnR1dmFsby52MS5HZXRBdWN0aW9uS2V5UmVzcG9uc2VCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw");
 
 /**
  * The gateway's summary of an auction. Only its excerpts prove it.
@@ -96,6 +96,13 @@ export type AuctionSummary = Message<"tuvalo.v1.AuctionSummary"> & {
    * @generated from field: bool halted = 12;
    */
   halted: boolean;
+
+  /**
+   * The auction takes no bids and cannot open. See AuctionKeyLost.
+   *
+   * @generated from field: bool key_lost = 13;
+   */
+  keyLost: boolean;
 };
 
 /**
@@ -104,6 +111,22 @@ export type AuctionSummary = Message<"tuvalo.v1.AuctionSummary"> & {
  */
 export const AuctionSummarySchema: GenMessage<AuctionSummary> = /*@__PURE__*/
   messageDesc(file_tuvalo_v1_auction, 0);
+
+/**
+ * The detail of the FAILED_PRECONDITION that ends a wait for an auction which cannot open. Either the committee that had its key was
+ * lost and given up, or its shares are erased and no connected node has its release. A node that returns with the release undoes the latter.
+ *
+ * @generated from message tuvalo.v1.AuctionKeyLost
+ */
+export type AuctionKeyLost = Message<"tuvalo.v1.AuctionKeyLost"> & {
+};
+
+/**
+ * Describes the message tuvalo.v1.AuctionKeyLost.
+ * Use `create(AuctionKeyLostSchema)` to create a new message.
+ */
+export const AuctionKeyLostSchema: GenMessage<AuctionKeyLost> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_auction, 1);
 
 /**
  * @generated from message tuvalo.v1.AuctionTerms
@@ -135,7 +158,7 @@ export type AuctionTerms = Message<"tuvalo.v1.AuctionTerms"> & {
  * Use `create(AuctionTermsSchema)` to create a new message.
  */
 export const AuctionTermsSchema: GenMessage<AuctionTerms> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 1);
+  messageDesc(file_tuvalo_v1_auction, 2);
 
 /**
  * @generated from message tuvalo.v1.AuctionPermissions
@@ -162,7 +185,7 @@ export type AuctionPermissions = Message<"tuvalo.v1.AuctionPermissions"> & {
  * Use `create(AuctionPermissionsSchema)` to create a new message.
  */
 export const AuctionPermissionsSchema: GenMessage<AuctionPermissions> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 2);
+  messageDesc(file_tuvalo_v1_auction, 3);
 
 /**
  * @generated from message tuvalo.v1.SubmitAuctionCommandRequest
@@ -181,7 +204,7 @@ export type SubmitAuctionCommandRequest = Message<"tuvalo.v1.SubmitAuctionComman
  * Use `create(SubmitAuctionCommandRequestSchema)` to create a new message.
  */
 export const SubmitAuctionCommandRequestSchema: GenMessage<SubmitAuctionCommandRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 3);
+  messageDesc(file_tuvalo_v1_auction, 4);
 
 /**
  * Has either excerpts or a refusal.
@@ -207,7 +230,7 @@ export type SubmitAuctionCommandResponse = Message<"tuvalo.v1.SubmitAuctionComma
  * Use `create(SubmitAuctionCommandResponseSchema)` to create a new message.
  */
 export const SubmitAuctionCommandResponseSchema: GenMessage<SubmitAuctionCommandResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 4);
+  messageDesc(file_tuvalo_v1_auction, 5);
 
 /**
  * The command has changed nothing.
@@ -231,7 +254,7 @@ export type AuctionRefusal = Message<"tuvalo.v1.AuctionRefusal"> & {
  * Use `create(AuctionRefusalSchema)` to create a new message.
  */
 export const AuctionRefusalSchema: GenMessage<AuctionRefusal> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 5);
+  messageDesc(file_tuvalo_v1_auction, 6);
 
 /**
  * @generated from message tuvalo.v1.GetAuctionRequest
@@ -262,7 +285,7 @@ export type GetAuctionRequest = Message<"tuvalo.v1.GetAuctionRequest"> & {
  * Use `create(GetAuctionRequestSchema)` to create a new message.
  */
 export const GetAuctionRequestSchema: GenMessage<GetAuctionRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 6);
+  messageDesc(file_tuvalo_v1_auction, 7);
 
 /**
  * @generated from message tuvalo.v1.GetAuctionResponse
@@ -301,7 +324,7 @@ export type GetAuctionResponse = Message<"tuvalo.v1.GetAuctionResponse"> & {
  * Use `create(GetAuctionResponseSchema)` to create a new message.
  */
 export const GetAuctionResponseSchema: GenMessage<GetAuctionResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 7);
+  messageDesc(file_tuvalo_v1_auction, 8);
 
 /**
  * @generated from message tuvalo.v1.ListAuctionsRequest
@@ -334,7 +357,7 @@ export type ListAuctionsRequest = Message<"tuvalo.v1.ListAuctionsRequest"> & {
  * Use `create(ListAuctionsRequestSchema)` to create a new message.
  */
 export const ListAuctionsRequestSchema: GenMessage<ListAuctionsRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 8);
+  messageDesc(file_tuvalo_v1_auction, 9);
 
 /**
  * @generated from message tuvalo.v1.ListAuctionsResponse
@@ -360,7 +383,7 @@ export type ListAuctionsResponse = Message<"tuvalo.v1.ListAuctionsResponse"> & {
  * Use `create(ListAuctionsResponseSchema)` to create a new message.
  */
 export const ListAuctionsResponseSchema: GenMessage<ListAuctionsResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 9);
+  messageDesc(file_tuvalo_v1_auction, 10);
 
 /**
  * @generated from message tuvalo.v1.GetAuctionKeyRequest
@@ -373,7 +396,7 @@ export type GetAuctionKeyRequest = Message<"tuvalo.v1.GetAuctionKeyRequest"> & {
  * Use `create(GetAuctionKeyRequestSchema)` to create a new message.
  */
 export const GetAuctionKeyRequestSchema: GenMessage<GetAuctionKeyRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 10);
+  messageDesc(file_tuvalo_v1_auction, 11);
 
 /**
  * @generated from message tuvalo.v1.GetAuctionKeyResponse
@@ -390,7 +413,7 @@ export type GetAuctionKeyResponse = Message<"tuvalo.v1.GetAuctionKeyResponse"> &
  * Use `create(GetAuctionKeyResponseSchema)` to create a new message.
  */
 export const GetAuctionKeyResponseSchema: GenMessage<GetAuctionKeyResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_auction, 11);
+  messageDesc(file_tuvalo_v1_auction, 12);
 
 /**
  * @generated from enum tuvalo.v1.AuctionStatus

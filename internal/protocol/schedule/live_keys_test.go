@@ -10,7 +10,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -20,7 +19,7 @@ import (
 // In practice each change of the committee adds a key. Here their age does, which needs no resharings.
 func TestHandoverStartsWithAnyNumberOfLiveKeys(t *testing.T) {
 	t.Parallel()
-	h, planner := newHarness(t, networktest.Options{Keypers: 1}), &schedule.Planner{}
+	h, planner := newHarness(t, networktest.Options{Keypers: 1}), &schedule.Planner{HasUpgradedKeypers: true}
 	log := auctiontest.New(t, h.Network)
 	h.finishSharing(&command{Kind: &peerpb.RegistryCommand_StartSharing{
 		StartSharing: &peerpb.RegistrySharingStart{Epoch: uint64(auction.FirstEpoch), Coverage: &peerpb.BoardCoverage{}},
@@ -38,6 +37,7 @@ func TestHandoverStartsWithAnyNumberOfLiveKeys(t *testing.T) {
 		log.CommitSharing(2, h.finishSharing(h.planSharing(planner, &log.State, age)))
 	}
 	require.Len(t, log.State.GetSharings(0).Unshared, schedule.MaxBoardCount-1)
-	resharing := h.planSharing(planner, &log.State, age+time.Hour)
-	knownbug.ExpectFailure(t, "the live keys have all boards, so no resharing can start", func(t require.TestingT) { require.NotNil(t, resharing) })
+	require.Nil(t, h.planSharing(&schedule.Planner{}, &log.State, age+time.Hour), "a keyper of wire level 5 would ignore the board head")
+	h.accept(h.planSharing(planner, &log.State, age+time.Hour))
+	require.Len(t, h.state.GetBoardHead().GetSharings(), schedule.MaxBoardCount+1)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -20,7 +19,5 @@ func TestCursorOfANewKeyperSkipsTheEpochsBeforeItsMembership(t *testing.T) {
 	_, lastRound := f.GetScheduledRange()
 	puller := &keyperPuller{identity: f.NewNode(network.RoleKeyper, 10).Member.Identity}
 	require.NoError(t, archive.pullHoles(t.Context(), puller, lastRound))
-	knownbug.ExpectFailure(t, "a new keyper's cursor passes only windowRounds rounds of the earlier history in each pullInterval", func(t require.TestingT) {
-		require.Equal(t, lastRound, puller.completeThrough)
-	})
+	require.Equal(t, lastRound, puller.completeThrough)
 }
