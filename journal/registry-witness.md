@@ -89,7 +89,7 @@ One planner rule stays: extensions that were due precede a new epoch. It protect
 
 [The design page](../docs/design/registry.md#conflicting-copies) lists the conflicts that still need an operator. The last of them is new for extensions: a restored registry used to sign the same steps again, and now signs one long extension.
 A keyper tells the registry of each entry that the registry lacks, so the window is about two round trips, unless a partition prolongs it.
-`TestKeypersDiscardALostExtensionThatTheyFetchWhileTheRegistrySignsAnother` does that, and is an expected failure.
+`TestKeypersDiscardALostExtensionThatTheyFetchWhileTheRegistrySignsAnother` does that. [The keypers now discard their version](bugs/unconfirmable-assignments.md).
 
 A node that has discarded lost entries can fetch them again from another that has not done so yet, and then restarts once more. It serves none of them. That happened in one of 18 runs under the race detector.
 

@@ -19,7 +19,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -346,12 +345,8 @@ func TestKeypersDiscardALostExtensionThatTheyFetchWhileTheRegistrySignsAnother(t
 	c.WaitUntil("the registry signs as many others", func() bool { return c.registries[0].getStoredEntryCount() > lost.Index })
 	keyper, setupCount := c.keypers[0], c.keypers[0].setupCount.Load()
 	c.restoreLinks()
-	c.WaitUntil("the conflict is resolved or reported", func() bool {
-		return keyper.setupCount.Load() > setupCount || keyper.hasProblem("contradicts that of")
-	})
-	knownbug.ExpectFailure(t, "the keypers and the registry keep contradicting assignments, of which neither was confirmed", func(t require.TestingT) {
-		require.Greater(t, keyper.setupCount.Load(), setupCount)
-	})
+	c.WaitUntil("the keyper has discarded the lost extension", func() bool { return keyper.setupCount.Load() > setupCount })
+	c.waitForExtensions(gateway)
 }
 
 // A lost extension has the epoch of its replacement, so the replacement's releases verify under it.

@@ -30,6 +30,7 @@ func (f *Follower) runComparison(ctx context.Context) error {
 			start := slices.IndexFunc(pending, func(assignment network.Assignment) bool { return assignment.Index+BatchEntryCount > lastIndex })
 			isAnswered, pending = f.compareWithRegistry(ctx, pending[start:]), pending[:start]
 		}
+		f.refuteUnconfirmable(ctx)
 		if !wakeup.Sleep(ctx, retryDelay) {
 			return nil
 		}
