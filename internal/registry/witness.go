@@ -19,8 +19,8 @@ import (
 // maxRecordedTerm leaves room above the highest term that a clock can cause, 2^62, and keeps a false one from using up the rest.
 const maxRecordedTerm = 3 << 61
 
-// groupWitness makes the keypers the optional witness of the registry's Raft group. The leader records its term there, and
-// whether every node awaits confirmations. A starting node reads both.
+// groupWitness makes the keypers the optional witness of the registry's Raft group. The leader records its term there,
+// whether every node awaits confirmations, and each removal of a voter. A starting node reads those.
 type groupWitness struct {
 	log      *slog.Logger
 	self     network.Identity
@@ -43,11 +43,20 @@ func (s *server) newGroupWitness() *groupWitness {
 }
 
 func mergeRecords(a, b *peerpb.RegistryRecord) *peerpb.RegistryRecord {
+	removal := getLastRemoval(a)
+	if other := getLastRemoval(b); other.Compare(removal) > 0 {
+		removal = other
+	}
 	return &peerpb.RegistryRecord{
+		RemovalGeneration: removal.GenerationNumber, RemovalVersion: removal.Version,
 		Term:             max(a.GetTerm(), b.GetTerm()),
 		UpgradedRevision: max(a.GetUpgradedRevision(), b.GetUpgradedRevision()),
 		OutdatedRevision: max(a.GetOutdatedRevision(), b.GetOutdatedRevision()),
 	}
+}
+
+func getLastRemoval(record *peerpb.RegistryRecord) replication.MembershipID {
+	return replication.MembershipID{GenerationNumber: record.GetRemovalGeneration(), Version: record.GetRemovalVersion()}
 }
 
 func checkRecord(record *peerpb.RegistryRecord) error {
@@ -84,9 +93,30 @@ func (w *groupWitness) run(ctx context.Context) error {
 		// The voters that the survey has found must reach the group first.
 		chain, record := w.follower.GetChain(), w.register.Get()
 		w.group.SetMembers(chain.GetLatestRoster().Version, replicaadmin.ListMembers(chain, chain.GetLatestRoster(), network.RoleRegistry))
-		w.group.SetOptionalWitness(record.GetTerm(), isCurrent && isUpgraded(record) && !w.keypers.IsLifted())
+		w.group.SetOptionalWitness(record.GetTerm(), isCurrent && isUpgraded(record) && !w.keypers.IsLifted(), getLastRemoval(record))
 	}
 	return nil
+}
+
+// runRemovalConfirmations lets the leader remove a voter. The leader repeats its request after a failure.
+func (w *groupWitness) runRemovalConfirmations(ctx context.Context, requests <-chan struct{}) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-requests:
+		}
+		applied, err := w.group.GetCheckpoint(ctx)
+		if err == nil {
+			_, err = w.register.Write(ctx, &peerpb.RegistryRecord{RemovalGeneration: applied.Generation.Number, RemovalVersion: applied.MembershipVersion}, quorum.Synced)
+		}
+		if err == nil {
+			w.group.SetConfirmedMembership(applied)
+			continue
+		}
+		w.log.Debug("record the removal of a voter at the keypers", "error", err)
+		wakeup.Sleep(ctx, retryDelay)
+	}
 }
 
 // recordLeadership writes only after a change, because each write costs every keyper an fsync.

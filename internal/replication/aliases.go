@@ -22,6 +22,7 @@ type (
 	MemberReport = core.MemberReport
 
 	Checkpoint       = recovery.Checkpoint
+	MembershipID     = recovery.MembershipID
 	TermStart        = recovery.TermStart
 	ReplicaID        = recovery.ReplicaID
 	ReplicaSetStatus = recovery.ReplicaSetStatus

@@ -276,7 +276,7 @@ func TestCompactedLogDoesNotReplaceAHistoryThatForkedAtADroppedFence(t *testing.
 				c.waitHealthy()
 			}
 			witnessedTerm := c.getStatus(c.waitHealthy()).Term
-			c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(witnessedTerm, false) }
+			c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(witnessedTerm, false, MembershipID{}) }
 		})
 		require.False(c.t, c.isLossVisible(c.listDesired()...))
 		c.start(0)
@@ -289,7 +289,7 @@ func TestRestoredMajorityMovesAboveTheTermOfAWitnessThatItReadsLate(t *testing.T
 		forgottenTerm := c.forkHistory(func() { c.raiseTerm(fastClockTerm, c.listDesired()...) })
 		require.Less(c.t, c.getStatus(0).Term, forgottenTerm)
 		for _, index := range restoredNodes {
-			c.getGroup(index).SetOptionalWitness(forgottenTerm, false)
+			c.getGroup(index).SetOptionalWitness(forgottenTerm, false, MembershipID{})
 		}
 		c.WaitUntil("an entry above the forgotten terms", func() bool { return c.getGroup(0).GetApplied().Committed.Term > forgottenTerm })
 		c.propose(0, 3)

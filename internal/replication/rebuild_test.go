@@ -239,8 +239,8 @@ func TestRebuiltReplicaJoinsAMajorityThatWasRestoredToBeforeTheRebuild(t *testin
 		c.rebuildFrom(0)
 		c.checkConverged()
 
-		c.getGroup(0).SetOptionalWitness(0, true)
-		c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(0, true) }
+		c.getGroup(0).SetOptionalWitness(0, true, MembershipID{})
+		c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(0, true, MembershipID{}) }
 		c.kill(1, 2)
 		c.WaitUntil("the end of the leadership", func() bool { return c.findLeader(0) < 0 })
 		c.restore(1, first)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
 // The witness is optional, like the registry's.
@@ -20,7 +20,7 @@ func TestGroupResumesAfterARestartWhileTwoVotersAreDown(t *testing.T) {
 		c.kill(0)
 		c.WaitUntil("the end of the leadership", func() bool { return c.findLeader(1, 2) < 0 })
 		c.start(0)
-		c.getGroup(0).SetOptionalWitness(0, true)
+		c.getGroup(0).SetOptionalWitness(0, true, MembershipID{})
 		c.propose(c.waitLeader(0, 1, 2), 5)
 		c.start(3, 4)
 		c.checkConverged()
@@ -31,7 +31,7 @@ func TestGroupNeedsFourVotersWithoutItsOptionalWitness(t *testing.T) {
 	runCluster(t, 5, func(c *cluster) {
 		c.checkConverged()
 		c.kill(0, 1, 2, 3, 4)
-		c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(0, false) }
+		c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(0, false, MembershipID{}) }
 		c.start(0, 1, 2)
 		c.requireNoLeader()
 		c.start(3)
@@ -39,16 +39,70 @@ func TestGroupNeedsFourVotersWithoutItsOptionalWitness(t *testing.T) {
 	})
 }
 
-func TestGroupWithAnOptionalWitnessResumesWhileARunningVoterIsBeingReplaced(t *testing.T) {
+// restartWithOptionalWitness restarts the voters at indexes, whose witness has lastRemoval and confirms only what the test confirms.
+func (c *cluster) restartWithOptionalWitness(lastRemoval MembershipID, indexes ...int) {
+	c.kill(indexes...)
+	c.beforeRun = func(_ int, group *Group) {
+		group.RequireConfirmedMemberships()
+		group.SetOptionalWitness(0, true, lastRemoval)
+	}
+	c.start(indexes...)
+}
+
+func runClusterOfFormat(t *testing.T, format uint32, test func(*cluster)) {
 	runCluster(t, 5, func(c *cluster) {
+		c.checkConverged()
+		c.configure = func(_ int, config *Config) { config.MaxFormat = format }
+		c.restartWithOptionalWitness(MembershipID{}, 0, 1, 2, 3, 4)
+		for index := range 5 {
+			c.WaitUntil("the activation", func() bool { return c.getStatus(index).ActiveFormat == format })
+		}
+		c.checkConverged()
+		test(c)
+	})
+}
+
+func TestGroupWithAnOptionalWitnessResumesWhileARunningVoterIsBeingReplaced(t *testing.T) {
+	restartThree := func(c *cluster, lastRemoval MembershipID) {
 		c.kill(0, 1, 2, 3, 4)
 		c.setMembers(listMembers(0, 1, 3, 4, 5))
-		c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(0, true) }
-		c.start(0, 1, 2)
-		hasLeader := pollCondition(10*time.Second, func() bool { return c.findLeader(0, 1, 2) >= 0 })
-		knownbug.ExpectFailure(c.t, "three of five voters with all their data elect no leader", func(t require.TestingT) {
-			require.True(t, hasLeader)
+		c.restartWithOptionalWitness(lastRemoval, 0, 1, 2)
+	}
+	t.Run("no removal", func(t *testing.T) {
+		runClusterOfFormat(t, CurrentFormat, func(c *cluster) {
+			restartThree(c, MembershipID{})
+			c.propose(c.waitLeader(0, 1, 2), 5)
 		})
+	})
+	t.Run("the three may have forgotten a removal", func(t *testing.T) {
+		runClusterOfFormat(t, CurrentFormat, func(c *cluster) {
+			applied := c.confirmMembership(c.waitHealthy())
+			restartThree(c, MembershipID{GenerationNumber: applied.Generation.Number, Version: applied.MembershipVersion})
+			c.requireNoLeader()
+		})
+	})
+	t.Run("an absent leader may record no removals", func(t *testing.T) {
+		runClusterOfFormat(t, 5, func(c *cluster) {
+			restartThree(c, MembershipID{})
+			c.requireNoLeader()
+		})
+	})
+}
+
+func TestOnlyTheRemovalOfAVoterWaitsForAnOptionalWitness(t *testing.T) {
+	runClusterOfFormat(t, CurrentFormat, func(c *cluster) {
+		c.wipe(0)
+		c.start(0)
+		c.WaitUntil("the wiped node's vote", func() bool { return c.getStatus(0).Voting })
+		removed := c.waitHealthy()
+		c.setMembers(listMembers(slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5}, func(index int) bool { return index == removed })...))
+		c.start(5)
+		c.WaitUntil("the promotion", func() bool { return c.getStatus(5).Voting })
+		c.requireNever("the removal", func() bool { return !c.getStatus(removed).Voting })
+		leader := c.waitLeader(0, 1, 2, 3, 4, 5)
+		require.NotEqual(c.t, removed, leader)
+		c.confirmMembership(leader)
+		c.WaitUntil("the removal", func() bool { return len(c.getGroup(leader).GetMemberReports()) == 5 })
 	})
 }
 

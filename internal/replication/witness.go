@@ -100,8 +100,9 @@ func (g *Group) SetRecordedFence(term uint64) {
 // SetOptionalWitness is for a group that must also work without its witness, and so does not call RequireWitness. Such a witness
 // stores the effects of commands, which the state machine imports again, so no log has to reach a checkpoint. term is the highest that
 // it has recorded. coversEveryAnswer states that this node has read from it every effect that a member has acknowledged.
-func (g *Group) SetOptionalWitness(term uint64, coversEveryAnswer bool) {
-	optional := &recovery.OptionalWitness{Term: term, CoversEveryAnswer: coversEveryAnswer}
+// lastRemoval is the newest membership that it has confirmed.
+func (g *Group) SetOptionalWitness(term uint64, coversEveryAnswer bool, lastRemoval MembershipID) {
+	optional := &recovery.OptionalWitness{Term: term, CoversEveryAnswer: coversEveryAnswer, LastRemoval: lastRemoval}
 	g.witness.updateInput(func(input *core.Input) { input.Witness.Optional = optional })
 }
 

@@ -66,6 +66,17 @@ every registry node upgraded, and withdraws that when it sees an older one.
 
 `TestGroupResumesAfterARestartWhileTwoVotersAreDown` is now an assertion. `TestGroupNeedsFourVotersWithoutItsOptionalWitness` and `registry.TestThreeRegistryNodesResumeOnceTheyHaveReadTheKeypers` are new.
 
-**Open for the registry:** three nodes still wait while one of them is being replaced, which lasts until its successor has caught up. They may have forgotten two changes, after which the absent nodes and the successor are a majority.
+## A running registry node that is being replaced
+
+Three nodes still waited while one of them was being replaced, which lasts until its successor has caught up. They may have forgotten two changes, after which the absent nodes and the successor are a majority.
 Having each membership confirmed would let no wiped node rejoin during an outage of the keypers. Accepting two leaders would let both sign, and the keypers release under whichever assignment they get first.
-Neither was built. `TestGroupWithAnOptionalWitnessResumesWhileARunningVoterIsBeingReplaced` is the expected failure.
+
+Neither is needed. Only a forgotten *removal* can shrink the three's share of a membership. So the leader records at the keypers the membership from which it is about to remove a voter,
+and three nodes that know a later one count a leaving voter as present. R reads the keypers after its start, so it finds each removal that it has acknowledged, and S or T has any other. No fence is needed.
+The old Raft ID of a wiped node is exempt, as it always was in the computation of the worst membership. A leader that the roster has removed cannot write to the keypers, and hands over first.
+
+The rule needs format 6, because an absent leader of the fifth version records nothing.
+
+**Cost.** The removal of a replaced or lost registry node waits for 22 keypers, as its roster change did. Three nodes still wait if they stop between that record and the removal's arrival, or if both absent nodes are being replaced.
+
+**Tests.** `TestGroupWithAnOptionalWitnessResumesWhileARunningVoterIsBeingReplaced` was the expected failure. `TestOnlyTheRemovalOfAVoterWaitsForAnOptionalWitness` is new.

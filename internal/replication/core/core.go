@@ -335,8 +335,11 @@ func (c *Core) reconcileMembership() {
 	}
 	change, isLeaderObsolete := c.reconciler.newPlanner(c.getProgress()).PlanChange()
 	switch {
-	case change != nil && !c.reconciler.isConfirmed(c.input.Confirmed):
+	case change != nil && !c.reconciler.isConfirmed(change, c.input.Confirmed):
 		c.output.IsConfirmationDue = true
+		if !v.Witness.IsRequired && !v.Roster.HasVoter(v.Self) { // An optional witness refuses the writes of a removed node.
+			c.transferLeadership(c.leadership.selectSuccessor(c.getProgress()))
+		}
 	case change != nil && c.node.ProposeConfChange(change) == nil:
 	case isLeaderObsolete && c.transferLeadership(c.leadership.selectSuccessor(c.getProgress())):
 	default:

@@ -59,11 +59,21 @@ func (r *reconciler) updatePromotionIndex(tickCount int) {
 	}
 }
 
-// isConfirmed reports whether the leader may already change its membership, given the checkpoint that the witness has confirmed.
-func (r *reconciler) isConfirmed(confirmed recovery.Checkpoint) bool {
+// isConfirmed reports whether the leader may already make change, given the checkpoint that the witness has confirmed.
+func (r *reconciler) isConfirmed(change *raftpb.ConfChange, confirmed recovery.Checkpoint) bool {
 	v := r.view
+	if !v.Witness.IsRequired && !r.removesVoter(change) {
+		return true
+	}
 	return !v.Witness.RecordsMemberships || confirmed.Generation == v.Members.GetGeneration() &&
 		confirmed.Committed.Term == v.Term && confirmed.MembershipVersion == v.Members.GetCurrent().GetVersion()
+}
+
+// removesVoter ignores the old Raft ID of a wiped node that the roster lets vote again.
+func (r *reconciler) removesVoter(change *raftpb.ConfChange) bool {
+	v := r.view
+	voter := membership.FindReplica(v.Members.GetCurrent(), change.GetNodeId())
+	return voter.GetIsVoter() && (!v.Roster.HasVoter(membership.GetIdentity(voter)) || !v.IsSuperseded(voter))
 }
 
 // newPlanner collects what the leader knows of its current and desired members.

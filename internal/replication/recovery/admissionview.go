@@ -47,6 +47,8 @@ type witnessView struct {
 	JoiningVoterCount int
 	// KnowsRecordedMembership is true if the witness shows that no membership is more than one change ahead of admissionView.Memberships.
 	KnowsRecordedMembership bool
+	// KnowsEveryRemoval is true if it shows that the later memberships have only added voters.
+	KnowsEveryRemoval bool
 }
 
 // IsRequired reports whether w, which may be nil, takes part in every admission without a leader.
@@ -141,7 +143,7 @@ func (v *admissionView) intersectsLaterMajorities(peers []peerView) bool {
 		for _, voter := range voters {
 			if !v.isSelfOrAmong(peers, voter) {
 				outsideCount++
-			} else if !voter.IsLeaving {
+			} else if !voter.IsLeaving || v.Witness.KnowsEveryRemoval {
 				insideCount++
 			}
 		}
@@ -238,6 +240,7 @@ func newWitnessView(v *View) *witnessView {
 	switch optional := v.Witness.Optional; {
 	case optional != nil:
 		witness.IsOptional, witness.Term, witness.CoversEveryAnswer = true, optional.Term, optional.CoversEveryAnswer
+		witness.KnowsEveryRemoval = v.knowsEveryRemoval()
 	case v.Witness.IsRequired:
 		witness.Term, witness.RecordedFenceTerm = max(v.Record.Committed.Term, v.Record.FenceTerm), v.Record.RecordedFenceTerm
 		witness.CoversEveryAnswer = membership.GetFormat(newest) >= membership.ConfirmingFormat

@@ -24,11 +24,15 @@ import (
 // membershipWitnessFormat is the first in which every leader has each membership confirmed before it makes the next change.
 const membershipWitnessFormat = 5
 
+// removalWitnessFormat is the first in which every leader has an optional witness confirm a membership before it removes a voter.
+const removalWitnessFormat = 6
+
 // Witness says how a group relies on nodes outside it. The zero value is that of a group without any.
 type Witness struct {
 	// IsRequired is true of a witness that stores checkpoints, and takes part in every start.
 	IsRequired bool
-	// RecordsMemberships is true if such a witness confirms each membership.
+	// RecordsMemberships is true if the witness confirms a membership before the next change.
+	// An optional one does so only before the removal of a voter, so that a wiped node can rejoin without it.
 	RecordsMemberships bool
 	// Optional is nil until an optional witness has been read.
 	Optional *OptionalWitness
@@ -41,6 +45,16 @@ type OptionalWitness struct {
 	Term uint64
 	// CoversEveryAnswer is true if this node has read every effect that a member has acknowledged.
 	CoversEveryAnswer bool
+	// LastRemoval is the newest membership that the witness has confirmed, and from which a voter may therefore have been removed.
+	LastRemoval MembershipID
+}
+
+// MembershipID orders the memberships of all generations.
+type MembershipID struct{ GenerationNumber, Version uint64 }
+
+// Compare orders by generation and version.
+func (m MembershipID) Compare(other MembershipID) int {
+	return cmp.Or(cmp.Compare(m.GenerationNumber, other.GenerationNumber), cmp.Compare(m.Version, other.Version))
 }
 
 // WitnessRecord is what a replica has heard from a required witness.
@@ -119,4 +133,12 @@ func (v *View) knowsRecordedMembership() bool {
 	return v.Witness.RecordsMemberships && version > 0 && v.getNewestGeneration() == v.Record.Generation &&
 		membership.GetFormat(v.Members.GetNewest()) >= membershipWitnessFormat &&
 		slices.ContainsFunc(v.listPossibleMemberships(), func(m *peerpb.ReplicationMembership) bool { return m.GetVersion() >= version })
+}
+
+// knowsEveryRemoval reports whether no voter has been removed since the newest membership that this replica knows. The optional
+// witness was read after the replica's start, so it has the membership before each removal that the replica has acknowledged and forgotten.
+func (v *View) knowsEveryRemoval() bool {
+	newest := v.Members.GetNewest()
+	return v.Witness.RecordsMemberships && membership.GetFormat(newest) >= removalWitnessFormat &&
+		v.Witness.Optional.LastRemoval.Compare(MembershipID{v.getNewestGeneration().Number, newest.GetVersion()}) < 0
 }

@@ -184,8 +184,11 @@ type RegistryRecord struct {
 	// The higher of these two says whether a leader has last seen every node upgraded, or one that awaits no confirmation.
 	UpgradedRevision uint64 `protobuf:"varint,2,opt,name=upgraded_revision,json=upgradedRevision,proto3" json:"upgraded_revision,omitempty"`
 	OutdatedRevision uint64 `protobuf:"varint,3,opt,name=outdated_revision,json=outdatedRevision,proto3" json:"outdated_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The generation's number and the version of the last membership from which a leader may have removed a voter. The higher pair wins.
+	RemovalGeneration uint64 `protobuf:"varint,4,opt,name=removal_generation,json=removalGeneration,proto3" json:"removal_generation,omitempty"`
+	RemovalVersion    uint64 `protobuf:"varint,5,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RegistryRecord) Reset() {
@@ -239,6 +242,20 @@ func (x *RegistryRecord) GetOutdatedRevision() uint64 {
 	return 0
 }
 
+func (x *RegistryRecord) GetRemovalGeneration() uint64 {
+	if x != nil {
+		return x.RemovalGeneration
+	}
+	return 0
+}
+
+func (x *RegistryRecord) GetRemovalVersion() uint64 {
+	if x != nil {
+		return x.RemovalVersion
+	}
+	return 0
+}
+
 var File_tuvalo_peer_v1_registry_witness_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_registry_witness_proto_rawDesc = "" +
@@ -252,11 +269,13 @@ const file_tuvalo_peer_v1_registry_witness_proto_rawDesc = "" +
 	"is_current\x18\x01 \x01(\bR\tisCurrent\x12*\n" +
 	"\x11is_minimum_lifted\x18\x02 \x01(\bR\x0fisMinimumLifted\"6\n" +
 	"\x0fProposalRequest\x12#\n" +
-	"\rknown_digests\x18\x01 \x03(\fR\fknownDigests\"~\n" +
+	"\rknown_digests\x18\x01 \x03(\fR\fknownDigests\"\xd6\x01\n" +
 	"\x0eRegistryRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12+\n" +
 	"\x11upgraded_revision\x18\x02 \x01(\x04R\x10upgradedRevision\x12+\n" +
-	"\x11outdated_revision\x18\x03 \x01(\x04R\x10outdatedRevisionB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
+	"\x11outdated_revision\x18\x03 \x01(\x04R\x10outdatedRevision\x12-\n" +
+	"\x12removal_generation\x18\x04 \x01(\x04R\x11removalGeneration\x12'\n" +
+	"\x0fremoval_version\x18\x05 \x01(\x04R\x0eremovalVersionB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_registry_witness_proto_rawDescOnce sync.Once
