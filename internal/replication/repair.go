@@ -63,13 +63,16 @@ func (g repairerGroup) GetProgress() (appliedIndex uint64, isCurrent bool) {
 	return status.AppliedIndex, status.CaughtUp && status.Leader != network.Identity{}
 }
 
-// ObserveVoters reads the inbox while no replica does. A replica sends no status while it repairs its files, so two cannot count on each other.
-func (g repairerGroup) ObserveVoters(ctx context.Context) (hasMajority, areAllUp bool) {
+// ObserveVoters reads the inbox while no replica does. A replica sends no status while it repairs its files, so it counts only among stalled.
+func (g repairerGroup) ObserveVoters(ctx context.Context, stalled []network.Identity) (hasMajority, areAllUp bool) {
 	for range len(g.inbox.envelopes) {
 		<-g.inbox.envelopes
 	}
 	var newest *peerpb.ReplicationMembership
 	runningNodes := map[network.Identity]bool{g.config.Self: true}
+	for _, peer := range stalled {
+		runningNodes[peer] = true
+	}
 	runningIDs, timeout := map[uint64]bool{}, time.After(peertable.Timeout)
 	for {
 		select {

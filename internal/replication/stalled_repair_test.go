@@ -9,7 +9,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
 // damageBothSurvivors starts node 0 without its state and node 1 with a lost log entry. Node 2 is wiped and stays down.
@@ -23,21 +22,29 @@ func (c *cluster) damageBothSurvivors() {
 	c.start(0, 1)
 }
 
+func (c *cluster) requireRepairAdvice(expected string) {
+	<-time.After(2 * transfer.StalledRepairTimeout)
+	require.Equal(c.t, []string{expected, expected}, []string{c.getStatus(0).Waiting, c.getStatus(1).Waiting})
+}
+
 func TestStalledRepairAsksForAnOperatorOnlyWhileAllMembersRun(t *testing.T) {
+	t.Parallel()
+	runStoppedCluster(t, 3, 1, func(c *cluster) {
+		c.configure = func(_ int, config *Config) { config.MaxFormat = CurrentFormat }
+		c.damageAtDifferentIndexes([2][]string{{"r40=1"}, {"r41=1"}})
+		c.requireRepairAdvice(transfer.WaitingForOperator)
+		c.kill(2)
+		c.requireRepairAdvice(transfer.WaitingForCopies)
+	})
+}
+
+func TestOperatorEndsAStalledRepair(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		c.propose(c.waitHealthy(), 3)
 		<-time.After(2 * flushInterval)
 		flushed := maps.Clone(c.acknowledged)
 		c.damageBothSurvivors()
-		requireAdvice := func(expected string) {
-			<-time.After(2 * transfer.StalledRepairTimeout)
-			require.Equal(c.t, []string{expected, expected}, []string{c.getStatus(0).Waiting, c.getStatus(1).Waiting})
-		}
-		requireAdvice(transfer.WaitingForCopies)
-		c.start(2)
-		requireAdvice(transfer.WaitingForOperator)
-		c.kill(2)
-		requireAdvice(transfer.WaitingForCopies)
+		c.requireRepairAdvice(transfer.WaitingForCopies)
 
 		// These are the steps of the guide.
 		c.kill(1)
@@ -53,12 +60,17 @@ func TestStalledRepairAsksForAnOperatorOnlyWhileAllMembersRun(t *testing.T) {
 
 func TestTwoDamagedSurvivorsGiveUpAnEntryWithoutACopy(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
+		c.propose(c.waitHealthy(), 3)
+		<-time.After(2 * flushInterval)
+		flushed := maps.Clone(c.acknowledged)
 		c.damageBothSurvivors()
+		<-time.After(3 * transfer.LossTimeout)
+		require.Zero(c.t, c.countRejoins(0, 1), "the absent node may have the entry")
 		c.start(2)
 		<-time.After(3 * transfer.LossTimeout)
-		rejoinCount := c.countRejoins(1)
-		knownbug.ExpectFailure(c.t, "replicas that repair their files do not count each other as up", func(t require.TestingT) {
-			require.Equal(t, 1, rejoinCount)
-		})
+		require.Equal(c.t, 1, c.countRejoins(1))
+		c.acknowledged = flushed
+		require.NoError(c.t, c.getGroup(1).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte("rebuilt")}, func(ReplicaSetStatus) error { return nil }))
+		c.checkConverged()
 	})
 }

@@ -10,14 +10,15 @@ A damaged state is given up only while a majority runs.
 
 **Partly fixed.** After a minute of failed repairs with all members connected, `status` says so and names [the steps](../../docs/guides/recovery.md#no-intact-replica) that end the wait.
 
-**What remains.** The group needs those steps before `admin recover`. The simulation's operator does not know them, so such seeds still fail. Two ideas were rejected without being built:
+**The lost log entry.** A replica whose repair has failed three times, and none of whose reads fails, now says so in its answer to a request for entries. It already serves all that it has, so the others count it as up.
+After 30 s each gives up its log to `replication/superseded-*`, and `admin recover` works. An older replica does not say so, and counts as down.
 
-| Idea | Why not |
+| Rejected without being built | Why |
 |---|---|
 | Count every connected voter as up | One that is starting, or whose reads fail for a while, may hold the only copy of the entry |
 | Give up a state after a timeout | It may be the newest, and only an operator gives up data that may still exist |
 
-A fix needs a status that a repairing replica sends, and a flag of `admin recover` that gives up a state.
+**What remains.** A replica with an intact log and a state that nobody can complete still needs the steps.
 
-**Tests.** `replication.TestStalledRepairAsksForAnOperatorOnlyWhileAllMembersRun` failed before the new advice, and follows the steps.
-`TestTwoDamagedSurvivorsGiveUpAnEntryWithoutACopy` is an expected failure.
+**Tests.** `replication.TestTwoDamagedSurvivorsGiveUpAnEntryWithoutACopy` was an expected failure. `TestStalledRepairAsksForAnOperatorOnlyWhileAllMembersRun` used the same damage, which now heals, so it uses
+[states at different indexes](damage-at-different-indexes.md). `TestOperatorEndsAStalledRepair` follows the steps.

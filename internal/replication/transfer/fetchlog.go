@@ -46,6 +46,24 @@ func (r *Repairer) FetchEntries(
 	return entries, nil
 }
 
+// listStalledPeers returns the replicas that send no status because their own repair keeps failing, and that serve all of their data.
+// One that is starting, or whose reads fail, may still supply a lost entry.
+func (r *Repairer) listStalledPeers(ctx context.Context) (stalled []network.Identity) {
+	if r.store.GetLog() != nil {
+		return nil // Only the loss of an entry depends on them.
+	}
+	request := &peerpb.RepairEntriesRequest{GroupId: r.store.ReadApplied().GetMembership().GetGroupId()}
+	for result := range transport.CallAll(ctx, r.group.ListReplicas()[1:], func(ctx context.Context, peer network.Identity) (*peerpb.RepairEntries, error) {
+		response := &peerpb.RepairEntries{}
+		return response, r.callSource(ctx, peer, transport.KindFetchEntries, request, response)
+	}) {
+		if result.Err == nil && result.Value.GetIsStalled() {
+			stalled = append(stalled, result.Peer)
+		}
+	}
+	return stalled
+}
+
 // prependEntries extends entries backwards to firstIndex, as far as any source can.
 func (r *Repairer) prependEntries(ctx context.Context, entries []*raftpb.Entry, firstIndex uint64) []*raftpb.Entry {
 	for previousCount := 0; len(entries) > previousCount && entries[0].GetIndex() > firstIndex; {

@@ -57,8 +57,8 @@ type Group interface {
 	GetRoster() membership.Roster
 	// GetProgress returns the applied index, and whether the replica is caught up and has a leader.
 	GetProgress() (appliedIndex uint64, isCurrent bool)
-	// ObserveVoters reports whether a majority of the voters runs under its Raft IDs, and whether all other voters run at all.
-	ObserveVoters(ctx context.Context) (hasMajority, areAllUp bool)
+	// ObserveVoters reports whether a majority of the voters runs under its Raft IDs, and whether all other voters run at all or are among stalled.
+	ObserveVoters(ctx context.Context, stalled []network.Identity) (hasMajority, areAllUp bool)
 	// SetWaiting tells the operator why no replica runs.
 	SetWaiting(reason string)
 }
@@ -93,6 +93,8 @@ type Repairer struct {
 
 	// lastAbsenceAt is when a repair last could not see every other voter.
 	lastAbsenceAt time.Time
+	// isStalled is true while the repair keeps failing without a read error.
+	isStalled atomic.Bool
 	// isStateChecked is true once this replica does not hold back a new format.
 	isStateChecked atomic.Bool
 	// hasFailedFetch is true if the last attempt to replace a damaged state has failed.
@@ -107,12 +109,13 @@ type Repairer struct {
 
 // NewRepairer returns a Repairer that does nothing until it is called.
 func NewRepairer(config RepairerConfig) *Repairer {
-	return &Repairer{
+	r := &Repairer{
 		store: config.Store, machine: config.Machine, group: config.Group, mesh: config.Mesh, self: config.Self,
 		chunkSize: config.ChunkSize, maxFormat: config.MaxFormat, log: config.Log, scrubbedBytes: config.ScrubbedBytes,
-		handlers:        repairServer{config.Store, config.ChunkSize}.listHandlers(),
 		salvageRequests: make(chan *salvageRequest), unreadableLogDiscards: make(chan struct{}),
 	}
+	r.handlers = repairServer{config.Store, config.ChunkSize, &r.isStalled}.listHandlers()
+	return r
 }
 
 // ListHandlers returns the handlers of the peers' repair requests. The caller checks the senders.
@@ -149,8 +152,10 @@ func (r *Repairer) RepairStore(ctx context.Context, damage error) error {
 	startedAt := time.Now()
 	connectedSince := startedAt
 	defer r.isLogUnreadable.Store(false)
+	defer r.isStalled.Store(false)
 	for attemptCount := 1; damage == nil || store.IsDamage(damage); attemptCount++ {
 		err := r.tryRepair(ctx, attemptCount >= minRepairAttempts, time.Since(startedAt) > LossTimeout)
+		r.isStalled.Store(err != nil && attemptCount >= minRepairAttempts && !r.store.HasReadError())
 		switch {
 		case err == nil:
 			if damage = r.store.Reopen(); damage == nil {
@@ -186,7 +191,7 @@ func (r *Repairer) tryRepair(ctx context.Context, mayGiveUp, isReadErrorPermanen
 	// This comes before the attempt, so that the attempt can reach the voters that it has seen.
 	var isDispensable, areAllUp bool
 	if mayGiveUp {
-		isDispensable, areAllUp = r.group.ObserveVoters(ctx)
+		isDispensable, areAllUp = r.group.ObserveVoters(ctx, r.listStalledPeers(ctx))
 	}
 	// A read error may have ended during the observation.
 	if isDispensable && s.HasReadError() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,7 @@ import (
 type repairServer struct {
 	store     *store.Store
 	chunkSize int
+	isStalled *atomic.Bool
 }
 
 // Handler answers one kind of repair request.
@@ -112,7 +114,7 @@ func (s repairServer) readEntries(_ context.Context, request *peerpb.RepairEntri
 	if len(runs) == 0 {
 		return nil, store.ErrUnavailable
 	}
-	response := &peerpb.RepairEntries{}
+	response := &peerpb.RepairEntries{IsStalled: s.isStalled.Load()}
 	for _, run := range slices.Backward(runs) {
 		index := request.GetIndex()
 		if request.GetTerm() != 0 {

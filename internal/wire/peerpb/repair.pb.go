@@ -252,7 +252,9 @@ func (x *RepairEntriesRequest) GetTerm() uint64 {
 type RepairEntries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Raft's entries, newest first. The entry at index is included only if term was 0.
-	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The sender's own repair keeps failing, and none of its reads does. It has nothing to offer besides what it serves now.
+	IsStalled     bool `protobuf:"varint,2,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +294,13 @@ func (x *RepairEntries) GetEntries() [][]byte {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *RepairEntries) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
 }
 
 // Asks for single keys of the state that is pinned at index.
@@ -437,9 +446,11 @@ const file_tuvalo_peer_v1_repair_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\")\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"H\n" +
 	"\rRepairEntries\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"~\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x02 \x01(\bR\tisStalled\"~\n" +
 	"\x13RepairValuesRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\"\n" +
