@@ -12,6 +12,9 @@ import (
 // maxCommandScanBytes bounds how long one read of ScanCommandsAfter occupies the replica's loop.
 const maxCommandScanBytes = 256 << 10
 
+// RetainLogAfter keeps the entries after index for ScanCommandsAfter, within the limits for a follower that is catching up.
+func (g *Group) RetainLogAfter(index uint64) { g.witness.scanStartIndex.Store(&index) }
+
 // ScanCommandsAfter visits the commands that follow start in this replica's log. They include all later ones that were applied
 // before the call, and may include uncommitted ones. It fails unless start is an applied entry of generation that the log still has.
 func (g *Group) ScanCommandsAfter(ctx context.Context, generation Generation, start raftlog.Position, visit func(command []byte)) error {

@@ -28,10 +28,26 @@ func TestScanVisitsExactlyTheCommandsAfterAnEntryOfTheLog(t *testing.T) {
 		require.Error(c.t, scanCommands(start.Generation, raftlog.Position{Term: start.Committed.Term + 1, Index: start.Committed.Index}))
 		require.Equal(c.t, []string{expected}, actual)
 
+		group.RetainLogAfter(start.Committed.Index)
 		c.propose(leader, 500)
 		c.checkConverged()
-		knownbug.ExpectFailure(c.t, "a gateway that restarts after its log has dropped the keypers' last confirmed entry serves no proof until they return", func(t require.TestingT) {
-			require.NoError(t, scanCommands(start.Generation, start.Committed))
+		require.NoError(c.t, scanCommands(start.Generation, start.Committed))
+		group.RetainLogAfter(group.GetApplied().Committed.Index)
+		c.WaitUntil("the compaction", func() bool { return scanCommands(start.Generation, start.Committed) != nil })
+	})
+}
+
+func TestScanAfterASnapshotVisitsTheCommandsThatItHasReplaced(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		leader := c.waitHealthy()
+		follower, start := c.listOthers(leader)[0], c.getGroup(leader).GetApplied()
+		c.wipe(follower)
+		c.propose(leader, 500)
+		c.start(follower)
+		c.checkConverged()
+		err := c.getGroup(follower).ScanCommandsAfter(c.t.Context(), start.Generation, start.Committed, func([]byte) {})
+		knownbug.ExpectFailure(c.t, "a gateway that gets a snapshot in an outage of the keypers serves no proof until they return", func(t require.TestingT) {
+			require.NoError(t, err)
 		})
 	})
 }

@@ -37,6 +37,8 @@ type maintainer struct {
 	log       *slog.Logger
 	raftLog   *raftlog.Log
 	receiver  *transfer.Receiver
+	// scanStartIndex is that of witnessState.
+	scanStartIndex *atomic.Pointer[uint64]
 
 	appliedIndex, retainedIndex atomic.Uint64
 	// isLowOnSpace and freeFileCount are written by runSpaceMonitor.
@@ -102,6 +104,9 @@ func (m *maintainer) findCompactionIndex() uint64 {
 		return 0
 	}
 	index, retainedIndex := m.raftLog.FindCompactionIndex(bytes, entries), m.retainedIndex.Load()
+	if scanStart := m.scanStartIndex.Load(); scanStart != nil {
+		retainedIndex = min(retainedIndex, *scanStart)
+	}
 	if m.store.IsStateDamaged() {
 		retainedIndex = 0 // The log must continue the state that the repair fetches.
 	}

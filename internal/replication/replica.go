@@ -113,7 +113,7 @@ func newReplica(g *Group) (*replica, error) {
 	config := &g.config
 	r.maintainer = &maintainer{
 		lifecycle: r.lifecycle, directory: config.Directory, store: g.store, raftLog: raftLog, receiver: r.receiver,
-		getStatus: g.GetStatus, limits: &g.limits, log: r.log, logBytes: g.metrics.logBytes,
+		getStatus: g.GetStatus, limits: &g.limits, log: r.log, logBytes: g.metrics.logBytes, scanStartIndex: &g.witness.scanStartIndex,
 	}
 	r.core, err = core.New(core.Config{
 		Self: config.Self, Incarnation: membership.NewRandomID(),

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/core"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
@@ -19,6 +20,8 @@ type witnessState struct {
 	committed, applied            committedEntry
 	termStarts                    recovery.TermStarts
 	applyStarted                  wakeup.Broadcast
+	// scanStartIndex is nil until the first call of RetainLogAfter.
+	scanStartIndex atomic.Pointer[uint64]
 
 	mutex sync.Mutex
 	// input has only its fields about the witness.

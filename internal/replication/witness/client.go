@@ -1,7 +1,9 @@
 package witness
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,6 +106,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		Name: "tuvalo_gateway_keyper_confirmations_total", Help: "Calls with which this gateway has sent its log position to the keypers.",
 	})
 	fenceReached := group.RequireWitness()
+	group.RetainLogAfter(0) // ScanUnconfirmedCommands needs the log from the keypers' position on, which is not known yet.
 	handleConnectionChange := func(peer network.Identity) {
 		if isRegistryNode(follower, peer) {
 			c.reserver.forgetConfirmations()
@@ -170,6 +173,7 @@ func (c *Client) learnRecord(other *record) {
 	defer c.mutex.Unlock()
 	if c.known = mergeRecords(c.known, other); c.hasHeardMajority.Load() {
 		c.group.SetWitnessed(getCheckpoint(c.known))
+		c.group.RetainLogAfter(cmp.Or(getKeyperPosition(c.known).Index, math.MaxUint64))
 	}
 }
 
