@@ -103,7 +103,7 @@ func TestKnownBugReleasedRoundOpensInAKeyperOutageAfterRestartsOfBothGroups(t *t
 	stopNodes(restarted...)
 	d.startNodes(restarted...)
 
-	expectError(t, "a restarted gateway needs a threshold of the keypers once a registry majority has restarted",
+	expectError(t, "gateways that have stopped together with a registry majority need a threshold of the keypers",
 		d.tryStalledCommand("", "round open %d --key exchange.key", round))
 	d.startNodes(keypers[0])
 	d.requireBid(round, "released", "")

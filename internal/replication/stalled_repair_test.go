@@ -27,11 +27,19 @@ func (c *cluster) requireRepairAdvice(expected string) {
 	require.Equal(c.t, []string{expected, expected}, []string{c.getStatus(0).Waiting, c.getStatus(1).Waiting})
 }
 
+// The logs are compacted, so neither node can replay its state.
 func TestStalledRepairAsksForAnOperatorOnlyWhileAllMembersRun(t *testing.T) {
-	t.Parallel()
-	runStoppedCluster(t, 3, 1, func(c *cluster) {
-		c.configure = func(_ int, config *Config) { config.MaxFormat = CurrentFormat }
-		c.damageAtDifferentIndexes([2][]string{{"r40=1"}, {"r41=1"}})
+	runCluster(t, 3, func(c *cluster) {
+		c.propose(c.waitHealthy(), 4*testLimits.retainedEntries)
+		<-time.After(2 * flushInterval)
+		c.kill(0, 1)
+		c.wipe(2)
+		for index := range 2 {
+			require.NoError(c.t, c.nodes[index].disk.RemoveAll("/data/replication/current/"+store.GetStateName(1)))
+		}
+		c.start(0, 1)
+		c.requireRepairAdvice(transfer.WaitingForCopies)
+		c.start(2)
 		c.requireRepairAdvice(transfer.WaitingForOperator)
 		c.kill(2)
 		c.requireRepairAdvice(transfer.WaitingForCopies)

@@ -16,8 +16,10 @@ Every running node has the same disk in both. So no rule takes bids in A without
 |---|---|
 | Read 22 keypers | Reopens run B |
 | Receipts and reads both need 33 | Breaks promise 4 for 22 to 32 keypers |
+| Serve the closed, anchored rounds without the witness, to the root key | In run B, Q can have confirmed a new root key or a recovery's marks instead of a bid. The replaced key would read bids again, and a marked round would lack its mark. A replica without Raft also lacks up to 10 s of its state, which has the newest rounds. Not built |
 | A clean stop leaves a token at the running keypers, and each start consumes it | Covers no crash. Every start would also have to reach those keypers before it confirms anything, which today it need not. Not built |
 
 **Cost.** One confirmation for each market after a registry node's start, if it has not read the keypers by the leader's next report. The leader needs up to a second to hear the token.
 
 **Tests.** `recoverytest.TestGatewaysRestartInTurnInAKeyperOutageAfterARestartOfTheRegistry` hung before. `TestPausedLeaderDoesNotVouchForARestoredRegistry` is run B with a paused leader.
+`operationstest.TestKnownBugReleasedRoundOpensInAKeyperOutageAfterRestartsOfBothGroups` is run A, and stays an expected failure.

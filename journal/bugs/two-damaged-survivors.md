@@ -20,5 +20,5 @@ After 30 s each gives up its log to `replication/superseded-*`, and `admin recov
 
 **What remains.** A replica with an intact log and a state that nobody can complete still needs the steps.
 
-**Tests.** `replication.TestTwoDamagedSurvivorsGiveUpAnEntryWithoutACopy` was an expected failure. `TestStalledRepairAsksForAnOperatorOnlyWhileAllMembersRun` used the same damage, which now heals, so it uses
-[states at different indexes](damage-at-different-indexes.md). `TestOperatorEndsAStalledRepair` follows the steps.
+**Tests.** `replication.TestTwoDamagedSurvivorsGiveUpAnEntryWithoutACopy` was an expected failure. `TestStalledRepairAsksForAnOperatorOnlyWhileAllMembersRun` used the same damage, which now heals, so it removes
+both states instead. `TestOperatorEndsAStalledRepair` follows the steps.
