@@ -72,26 +72,6 @@ func (d *deployment) createNearAuction(name string) proof.Auction {
 	return decodeLines[proof.Auction](d, output)[0]
 }
 
-// Two of four keypers are the minimum for receipts.
-func TestKnownBugAuctionTakesBidsInAKeyperOutageAfterARollingRestartOfTheRegistry(t *testing.T) {
-	selectKnownBug(t)
-	d, nodes := startDevnet(t, 3, 1)
-	keypers := nodes[network.RoleKeyper]
-	d.changeAuction("create tender --close +100000")
-	const submit = "bid submit --auction tender --key trader.key"
-	d.runCommand("%s %s", submit, networkFlags)
-	stopNodes(keypers[:2]...)
-	for _, registry := range nodes[network.RoleRegistry][:2] {
-		registry.Stop()
-		d.startNodes(registry)
-		d.submitBid("a round's bid")
-	}
-
-	expectError(t, "a restarted registry node needs a threshold of the keypers for an auction's bid", d.tryStalledCommand("", submit))
-	d.startNodes(keypers[0])
-	d.runCommand("%s %s", submit, networkFlags)
-}
-
 func TestKnownBugReleasedRoundOpensInAKeyperOutageAfterRestartsOfBothGroups(t *testing.T) {
 	selectKnownBug(t)
 	d, nodes := startDevnet(t, 3, 1)

@@ -5,7 +5,7 @@
 //   - Every record is verified against the roster chain, so any peer may be its source.
 //   - A node signs one record per index, and syncs it and all earlier records first.
 //   - After a start it signs nothing before it has read a threshold of the keypers, because its disk may be old.
-//   - While the log is empty, no message is sent and no file is written.
+//   - While the log is empty, no file is written, and only a registry node that catches up sends messages.
 package auctionlog
 
 import (
@@ -32,6 +32,7 @@ type Follower interface {
 	GetNewestCommittee() *network.Roster
 	GetOldestRosterVersion() uint64
 	GetTrigger() (trigger.Trigger, time.Time)
+	IsAuthoritative() bool
 	ListPeers(roles ...network.Role) []network.Identity
 	Subscribe() <-chan struct{}
 }

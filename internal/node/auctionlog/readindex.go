@@ -8,13 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // holderRetryDelay is short, because the registry nodes are fetching the record already.
@@ -70,7 +66,7 @@ func (l *Log) fetchReadIndex(ctx context.Context) (uint64, error) {
 // queryRegistries returns the lowest index that covers the answers of some registry majority, and raises heldIndex.
 // Until isEnough accepts that index, it briefly waits for the other nodes.
 func (l *Log) queryRegistries(ctx context.Context, isEnough func(readIndex uint64) bool) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, HolderTimeout)
 	defer cancel()
 	roster, registries := l.listRegistries()
 	majority := roster.GetRegistryMajority()
@@ -153,53 +149,5 @@ func (q *sharedQuery[T]) wait(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-}
-
-// serveReadIndex registers a registry node's side of WaitCurrent. The node may have lost an acknowledged record
-// with its disk, or have been no holder under an earlier roster, so it first reads the keypers once per roster version.
-func serveReadIndex(log *Log) {
-	lock := semaphore.NewWeighted(1)
-	var surveyed *network.Roster
-	log.host.Mesh.HandleCall(transport.KindAuctionReadIndex, func(ctx context.Context, _ network.Identity, _ []byte) ([]byte, error) {
-		if err := lock.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer lock.Release(1)
-		roster := log.follower.GetChain().GetLatestRoster()
-		if surveyed == nil || surveyed.Version != roster.Version {
-			// The caller leaves once a majority has answered, which must not keep this node from ever joining one.
-			if err := log.fetchFinalRecords(context.WithoutCancel(ctx)); err != nil {
-				return nil, err
-			}
-			surveyed = roster
-		}
-		return proto.Marshal(&peerpb.AuctionReadIndex{Index: log.GetIndex(), RosterVersion: roster.Version})
-	})
-	log.host.Mesh.HandleCall(transport.KindAuctionSync, func(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
-		var head peerpb.AuctionHead
-		if err := proto.Unmarshal(request, &head); err != nil {
-			return nil, err
-		}
-		if err := log.FetchThrough(ctx, from, head.GetIndex()); err != nil {
-			return nil, err
-		}
-		return nil, log.Sync()
-	})
-}
-
-// fetchFinalRecords returns nil if the copy has every record that was final before the call.
-func (l *Log) fetchFinalRecords(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	for {
-		signed, err := l.Survey(ctx, network.RoleKeyper)
-		if signed == nil {
-			return err
-		}
-		// It may have been final. The registry's leader finishes it in either case.
-		if err := l.WaitIndex(ctx, signed.Index); err != nil || signed.SuccessorVersion == signed.CommitteeVersion {
-			return err
-		}
 	}
 }

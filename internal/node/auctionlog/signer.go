@@ -72,7 +72,7 @@ func ServeDecisions(log *Log, key ed25519.PrivateKey, checkRequest func(from net
 			return state.SignDecision(log.follower.GetChain(), key, last, record)
 		})
 	})
-	serveReadIndex(log)
+	startHolder(log)
 }
 
 func (s *signer) signRecord(

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport/transporttest"
@@ -121,6 +122,8 @@ func (n *testNode) GetChain() *network.Chain                       { return n.so
 func (n *testNode) GetNewestCommittee() *network.Roster            { return n.source.Chain.GetLatestRoster() }
 func (n *testNode) GetOldestRosterVersion() uint64                 { return 0 }
 func (n *testNode) GetTrigger() (trigger.Trigger, time.Time)       { return n.trigger, time.Time{} }
+func (n *testNode) IsAuthoritative() bool                          { return true }
+func (n *testNode) OnStatus(func(*tuvalov1.NodeStatus))            {}
 func (n *testNode) Subscribe() <-chan struct{}                     { return nil }
 
 func (n *testNode) ListPeers(roles ...network.Role) (peers []network.Identity) {

@@ -226,6 +226,9 @@ const (
 // KindKeyperRelay has a registry node pass a call of the auction log to a keyper that the sender does not reach.
 const KindKeyperRelay Kind = 175
 
+// KindAuctionCoverage asks a registry node for which roster it has caught up with the auction log.
+const KindAuctionCoverage Kind = 176
+
 // kindSpecs lists every kind.
 var kindSpecs = [256]kindSpec{
 	// Replication.
@@ -299,6 +302,7 @@ var kindSpecs = [256]kindSpec{
 	KindAuctionKeyRequest:   {"auction key request", Bulk, replicas, 0, 5},
 	KindAuctionReadIndex:    {"auction read index", Live, replicas, 0, 5},
 	KindAuctionUnfinished:   {"auction unfinished", Live, replicas, 0, 6},
+	KindAuctionCoverage:     {"auction coverage", Live, registries, 0, 6},
 	KindKeyperRelay:         {"keyper relay", Bulk, registries, 4 << 20, 6},
 
 	// Denials.

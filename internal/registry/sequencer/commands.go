@@ -116,13 +116,18 @@ func (q *commandQueue) releaseAll() {
 
 // syncAtMajority is step 5, on which auctionlog.Log.WaitCurrent relies.
 func (q *commandQueue) syncAtMajority(ctx context.Context, index uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, auctionlog.HolderTimeout)
+	defer cancel()
 	roster := q.Follower.GetChain().GetLatestRoster()
-	call := transport.NewCall[peerpb.AuctionHead](q.Mesh, transport.KindAuctionSync, &peerpb.AuctionHead{Index: index})
+	call := transport.NewCall[peerpb.AuctionReadIndex](q.Mesh, transport.KindAuctionSync, &peerpb.AuctionHead{Index: index})
 	var cause error
 	holderCount := 0
 	for result := range transport.CallAll(ctx, listIdentities(roster.Registries), call) {
 		if result.Err != nil {
 			cause = result.Err
+		} else if version := result.Value.GetRosterVersion(); version > roster.Version {
+			// The nodes of that roster may have copied this one already.
+			cause = fmt.Errorf("registry node %.8s has roster version %d, expected %d", result.Peer, version, roster.Version)
 		} else if holderCount++; holderCount == roster.GetRegistryMajority() {
 			return nil
 		}

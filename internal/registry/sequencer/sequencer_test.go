@@ -283,6 +283,38 @@ func TestRestoredRegistryDoesNotHideAnAcknowledgedCancellation(t *testing.T) {
 	require.Equal(t, auction.StatusCancelled, f.getStatus(f.logs[1], "tender"))
 }
 
+// The cancellation is at two registry nodes. One of them returns with an old disk, and the other is down.
+func TestRestoredRegistryNodeCopiesAPeerOfEveryMajorityInAKeyperOutage(t *testing.T) {
+	f := startFixture(t)
+	create := f.requireRecorded(f.newCreate("tender", time.Hour))
+	lagging, restored, holder, gateways := f.registries[0], f.registries[1], f.registries[2], f.GetNodes(network.RoleGateway)
+	restore := copyDisks(restored)
+	require.NoError(t, f.logs[1].WaitCurrent(f.ctx))
+	callAs := func(caller, peer *testNode, kind transport.Kind) error {
+		_, err := caller.Server.Runtime.Mesh.Call(f.ctx, peer.Identity, kind, nil)
+		return err
+	}
+	for _, registry := range f.registries {
+		wait.Until(t, func() error { return callAs(holder, registry, transport.KindAuctionCoverage) })
+	}
+	gateways[1].Stop()
+	f.Links.Block(func(from, _ string) bool { return from == lagging.PeerAddress })
+	f.requireRecorded(newChange(create, auction.ActionCancel))
+	devnettest.StopNodes(append(slices.Clone(f.keypers), gateways[0])...)
+	f.Links.Block(func(from, _ string) bool { return from == holder.PeerAddress })
+	restore()
+	gateways[1].Start()
+	f.WaitUntil("the attempt to copy the lagging node", func() bool {
+		return strings.Contains(fmt.Sprint(callAs(lagging, restored, transport.KindAuctionReadIndex)), "1 of the 3 registry nodes have caught up")
+	})
+
+	f.Links.Block(func(string, string) bool { return false })
+	wait.Until(t, func() error { return callAs(lagging, restored, transport.KindAuctionReadIndex) })
+	holder.Stop()
+	require.NoError(t, f.logs[1].WaitCurrent(f.ctx))
+	require.Equal(t, auction.StatusCancelled, f.getStatus(f.logs[1], "tender"))
+}
+
 func TestRecordNeedsTheThresholdAndWipedKeyperVotesAgain(t *testing.T) {
 	f := startFixture(t)
 	create := f.requireRecorded(f.newCreate("tender", time.Hour))

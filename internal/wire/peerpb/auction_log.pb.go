@@ -121,6 +121,69 @@ func (x *AuctionReadIndex) GetRosterVersion() uint64 {
 	return 0
 }
 
+// The head of a registry node that has caught up since its start.
+type AuctionCoverage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The node's latest roster.
+	RosterVersion uint64 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	// The last roster for which the node has caught up.
+	CoveredVersion uint64 `protobuf:"varint,3,opt,name=covered_version,json=coveredVersion,proto3" json:"covered_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AuctionCoverage) Reset() {
+	*x = AuctionCoverage{}
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuctionCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuctionCoverage) ProtoMessage() {}
+
+func (x *AuctionCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuctionCoverage.ProtoReflect.Descriptor instead.
+func (*AuctionCoverage) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AuctionCoverage) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AuctionCoverage) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *AuctionCoverage) GetCoveredVersion() uint64 {
+	if x != nil {
+		return x.CoveredVersion
+	}
+	return 0
+}
+
 // What a registry node knows of the record after its head, which may become final at any later time.
 type AuctionUnfinished struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -140,7 +203,7 @@ type AuctionUnfinished struct {
 
 func (x *AuctionUnfinished) Reset() {
 	*x = AuctionUnfinished{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +215,7 @@ func (x *AuctionUnfinished) String() string {
 func (*AuctionUnfinished) ProtoMessage() {}
 
 func (x *AuctionUnfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +228,7 @@ func (x *AuctionUnfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionUnfinished.ProtoReflect.Descriptor instead.
 func (*AuctionUnfinished) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AuctionUnfinished) GetHeadIndex() uint64 {
@@ -221,7 +284,7 @@ type AuctionRecords struct {
 
 func (x *AuctionRecords) Reset() {
 	*x = AuctionRecords{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +296,7 @@ func (x *AuctionRecords) String() string {
 func (*AuctionRecords) ProtoMessage() {}
 
 func (x *AuctionRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +309,7 @@ func (x *AuctionRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionRecords.ProtoReflect.Descriptor instead.
 func (*AuctionRecords) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AuctionRecords) GetFirstIndex() uint64 {
@@ -275,7 +338,7 @@ type AuctionSignerStatus struct {
 
 func (x *AuctionSignerStatus) Reset() {
 	*x = AuctionSignerStatus{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +350,7 @@ func (x *AuctionSignerStatus) String() string {
 func (*AuctionSignerStatus) ProtoMessage() {}
 
 func (x *AuctionSignerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +363,7 @@ func (x *AuctionSignerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionSignerStatus.ProtoReflect.Descriptor instead.
 func (*AuctionSignerStatus) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuctionSignerStatus) GetHeadIndex() uint64 {
@@ -331,7 +394,7 @@ type AuctionCommandResult struct {
 
 func (x *AuctionCommandResult) Reset() {
 	*x = AuctionCommandResult{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +406,7 @@ func (x *AuctionCommandResult) String() string {
 func (*AuctionCommandResult) ProtoMessage() {}
 
 func (x *AuctionCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +419,7 @@ func (x *AuctionCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionCommandResult.ProtoReflect.Descriptor instead.
 func (*AuctionCommandResult) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuctionCommandResult) GetRecordIndex() uint64 {
@@ -391,7 +454,7 @@ type AuctionBallot struct {
 
 func (x *AuctionBallot) Reset() {
 	*x = AuctionBallot{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +466,7 @@ func (x *AuctionBallot) String() string {
 func (*AuctionBallot) ProtoMessage() {}
 
 func (x *AuctionBallot) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +479,7 @@ func (x *AuctionBallot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionBallot.ProtoReflect.Descriptor instead.
 func (*AuctionBallot) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuctionBallot) GetNumber() uint64 {
@@ -448,7 +511,7 @@ type AuctionProposal struct {
 
 func (x *AuctionProposal) Reset() {
 	*x = AuctionProposal{}
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +523,7 @@ func (x *AuctionProposal) String() string {
 func (*AuctionProposal) ProtoMessage() {}
 
 func (x *AuctionProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_auction_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +536,7 @@ func (x *AuctionProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuctionProposal.ProtoReflect.Descriptor instead.
 func (*AuctionProposal) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuctionProposal) GetFence() *AuctionBallot {
@@ -513,7 +576,11 @@ const file_tuvalo_peer_v1_auction_log_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"O\n" +
 	"\x10AuctionReadIndex\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
-	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\"\xc8\x01\n" +
+	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\"w\n" +
+	"\x0fAuctionCoverage\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
+	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12'\n" +
+	"\x0fcovered_version\x18\x03 \x01(\x04R\x0ecoveredVersion\"\xc8\x01\n" +
 	"\x11AuctionUnfinished\x12\x1d\n" +
 	"\n" +
 	"head_index\x18\x01 \x01(\x04R\theadIndex\x12%\n" +
@@ -556,20 +623,21 @@ func file_tuvalo_peer_v1_auction_log_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_auction_log_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_auction_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tuvalo_peer_v1_auction_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tuvalo_peer_v1_auction_log_proto_goTypes = []any{
 	(*AuctionHead)(nil),          // 0: tuvalo.peer.v1.AuctionHead
 	(*AuctionReadIndex)(nil),     // 1: tuvalo.peer.v1.AuctionReadIndex
-	(*AuctionUnfinished)(nil),    // 2: tuvalo.peer.v1.AuctionUnfinished
-	(*AuctionRecords)(nil),       // 3: tuvalo.peer.v1.AuctionRecords
-	(*AuctionSignerStatus)(nil),  // 4: tuvalo.peer.v1.AuctionSignerStatus
-	(*AuctionCommandResult)(nil), // 5: tuvalo.peer.v1.AuctionCommandResult
-	(*AuctionBallot)(nil),        // 6: tuvalo.peer.v1.AuctionBallot
-	(*AuctionProposal)(nil),      // 7: tuvalo.peer.v1.AuctionProposal
+	(*AuctionCoverage)(nil),      // 2: tuvalo.peer.v1.AuctionCoverage
+	(*AuctionUnfinished)(nil),    // 3: tuvalo.peer.v1.AuctionUnfinished
+	(*AuctionRecords)(nil),       // 4: tuvalo.peer.v1.AuctionRecords
+	(*AuctionSignerStatus)(nil),  // 5: tuvalo.peer.v1.AuctionSignerStatus
+	(*AuctionCommandResult)(nil), // 6: tuvalo.peer.v1.AuctionCommandResult
+	(*AuctionBallot)(nil),        // 7: tuvalo.peer.v1.AuctionBallot
+	(*AuctionProposal)(nil),      // 8: tuvalo.peer.v1.AuctionProposal
 }
 var file_tuvalo_peer_v1_auction_log_proto_depIdxs = []int32{
-	6, // 0: tuvalo.peer.v1.AuctionProposal.fence:type_name -> tuvalo.peer.v1.AuctionBallot
-	6, // 1: tuvalo.peer.v1.AuctionProposal.ballot:type_name -> tuvalo.peer.v1.AuctionBallot
+	7, // 0: tuvalo.peer.v1.AuctionProposal.fence:type_name -> tuvalo.peer.v1.AuctionBallot
+	7, // 1: tuvalo.peer.v1.AuctionProposal.ballot:type_name -> tuvalo.peer.v1.AuctionBallot
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -588,7 +656,7 @@ func file_tuvalo_peer_v1_auction_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_auction_log_proto_rawDesc), len(file_tuvalo_peer_v1_auction_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
