@@ -141,10 +141,11 @@ func TestLimitsOfOneAuctionNeverRefuseItsCancellation(t *testing.T) {
 	require.NoError(t, f.commitCommand(1, f.newChange("tender", ActionCancel, 0, 0)))
 }
 
-// createAuctions creates MaxPendingCount auctions, which open at the rounds 299 down to 200.
+// createAuctions creates MaxPendingCount auctions, which open at the rounds 299 down to 200. It ignores the quotas, as an earlier release did.
 func (f *fixture) createAuctions() {
 	for round := network.Round(299); round >= 200; round-- {
 		draft := f.newDraft(1)
+		draft.isRebuilt = true
 		for i := range MaxCountPerRound {
 			require.NoError(f, draft.AddCommand(f.signCommand(f.newCreate(fmt.Sprint(round, "-", i), round, round), credential.Credential{Key: f.ExchangeKey})))
 		}
@@ -160,7 +161,11 @@ func TestFullLogLocksInOpeningOrder(t *testing.T) {
 	require.NoError(t, f.commitCommand(1, f.newChange("201-7", ActionCancel, 0, 0)))
 	require.ErrorContains(t, f.commitCommand(1, f.newCreate("extra", 100, 200)), "100 auctions already open at round 200")
 	require.ErrorContains(t, f.commitCommand(1, f.newCreate("extra", 200, 500)), "100 auctions already close at round 200")
-	require.NoError(t, f.commitCommand(1, f.newCreate("extra", 201, 201)))
+	draft := f.newDraft(1)
+	draft.isRebuilt = true
+	require.NoError(t, draft.AddCommand(f.signCommand(f.newCreate("extra", 201, 201), credential.Credential{Key: f.ExchangeKey})))
+	f.commitDraft(draft)
+	require.NoError(t, f.commitCommand(1, f.newChange("299-0", ActionHalt, 0, 0)), "a log beyond the quotas refuses no halt")
 
 	for _, round := range []network.Round{189, 191, 191} {
 		f.commitLocks(round)

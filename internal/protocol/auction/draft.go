@@ -12,7 +12,7 @@ import (
 // Limits of a network's auctions.
 const (
 	MaxPendingCount = 10_000
-	// MaxCountPerRound bounds the auctions that close at one round, and those that open at one. A halt may exceed it.
+	// MaxCountPerRound bounds the auctions that close at one round, and those that open at one. A halt is not checked against it, but see listQuotas.
 	MaxCountPerRound = 100
 	// MaxAuctionCount bounds the memory of a State, which forgets no auction.
 	MaxAuctionCount = 1_000_000
@@ -47,7 +47,7 @@ type Draft struct {
 	state  *State
 	chain  *network.Chain
 	record Record
-	// isRebuilt marks the copy of an existing record. It takes what checkResumption refuses, and keeps that refusal in resumptionError.
+	// isRebuilt marks the copy of an existing record. It takes what checkQuotas or checkResumption refuses, and keeps the latter refusal in resumptionError.
 	isRebuilt       bool
 	resumptionError error
 
@@ -59,6 +59,7 @@ type Draft struct {
 	// results holds the auction after each command and lock.
 	results                   []*Auction
 	eventCounts               map[event]int
+	quotaCounts               map[quota]int
 	createdCount, lockedCount int
 }
 
@@ -69,7 +70,7 @@ func (s *State) NewDraft(chain *network.Chain, rosterVersion uint64, round netwo
 	if err := header.checkOrder(chain.Genesis, &s.head); err != nil {
 		return nil, err
 	}
-	draft := &Draft{state: s, chain: chain, record: Record{Header: header}, keyring: s.keyring, eventCounts: map[event]int{}}
+	draft := &Draft{state: s, chain: chain, record: Record{Header: header}, keyring: s.keyring, eventCounts: map[event]int{}, quotaCounts: map[quota]int{}}
 	draft.keyring.keys = slices.Clone(s.keyring.keys)
 	return draft, nil
 }
@@ -170,6 +171,9 @@ func (d *Draft) AddCommand(command SignedCommand) error {
 			d.resumptionError, err = cmp.Or(d.resumptionError, err), nil
 		}
 	}
+	if err == nil && !d.isRebuilt {
+		err = d.checkQuotas(current, next)
+	}
 	if err != nil {
 		return command.wrapError(err)
 	}
@@ -186,12 +190,15 @@ func (d *Draft) findAuction(marketID network.Hash, name string) *Auction {
 	return d.state.FindAuction(marketID, name)
 }
 
-func (d *Draft) checkCreation(created *Auction) error {
-	pendingCount := 0
+func (d *Draft) countPending() (count int) {
 	for _, key := range d.keyring.keys {
-		pendingCount += key.pendingCount
+		count += key.pendingCount
 	}
-	switch {
+	return count
+}
+
+func (d *Draft) checkCreation(created *Auction) error {
+	switch pendingCount := d.countPending(); {
 	case d.keyring.getNewest() == nil || created.PublicKey != d.keyring.getNewest().Record.PublicKey:
 		return fmt.Errorf("%w: %s is not the newest long-term key", ErrConflict, created.PublicKey)
 	case pendingCount >= MaxPendingCount:
@@ -219,6 +226,13 @@ func (d *Draft) appendResult(operation Operation, current, next *Auction) {
 	}
 	for _, event := range listEvents(next) {
 		d.eventCounts[event]++
+	}
+	raised, lowered := d.computeQuotaChanges(current, next)
+	for _, counter := range raised {
+		d.quotaCounts[counter]++
+	}
+	for _, counter := range lowered {
+		d.quotaCounts[counter]--
 	}
 	if key := d.keyring.findKey(next.PublicKey); current == nil {
 		d.createdCount++

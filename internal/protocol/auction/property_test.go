@@ -58,7 +58,7 @@ type simulation struct {
 func cloneState(s *State) *State {
 	clone := *s
 	clone.auctions, clone.locks, clone.pending, clone.sharings = slices.Clone(s.auctions), slices.Clone(s.locks), slices.Clone(s.pending), slices.Clone(s.sharings)
-	clone.numbers, clone.eventCounts = maps.Clone(s.numbers), maps.Clone(s.eventCounts)
+	clone.numbers, clone.eventCounts, clone.quotaCounts = maps.Clone(s.numbers), maps.Clone(s.eventCounts), maps.Clone(s.quotaCounts)
 	return &clone
 }
 

@@ -33,6 +33,7 @@ type State struct {
 	// pending is in the order of compareOpenings, which is that of the future locks.
 	pending     []*Auction
 	eventCounts map[event]int
+	quotaCounts map[quota]int
 }
 
 func compareOpenings(a, b *Auction) int {
@@ -144,7 +145,7 @@ func (s *State) ApplyVerified(chain *network.Chain, certificate *Certificate) er
 	}
 	if s.numbers == nil {
 		s.lastLocks, s.erased = map[network.Epoch]LockNumber{}, map[network.Epoch]bool{}
-		s.numbers, s.identities, s.eventCounts = map[qualifiedName]Number{}, map[network.Hash]Number{}, map[event]int{}
+		s.numbers, s.identities, s.eventCounts, s.quotaCounts = map[qualifiedName]Number{}, map[network.Hash]Number{}, map[event]int{}, map[quota]int{}
 	}
 	s.head, s.hash, s.keyring = certificate.Header, certificate.ComputeHash(chain.ID), draft.keyring
 	s.keyring.finishHandover()
@@ -155,12 +156,17 @@ func (s *State) ApplyVerified(chain *network.Chain, certificate *Certificate) er
 	for _, next := range draft.results {
 		s.storeAuction(next)
 	}
-	for event, change := range draft.eventCounts {
-		if s.eventCounts[event] += change; s.eventCounts[event] == 0 {
-			delete(s.eventCounts, event)
+	addCounts(s.eventCounts, draft.eventCounts)
+	addCounts(s.quotaCounts, draft.quotaCounts)
+	return nil
+}
+
+func addCounts[K comparable](counts, changes map[K]int) {
+	for key, change := range changes {
+		if counts[key] += change; counts[key] == 0 {
+			delete(counts, key)
 		}
 	}
-	return nil
 }
 
 func (s *State) storeAuction(next *Auction) {

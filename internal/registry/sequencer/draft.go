@@ -9,6 +9,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// reservedCommandCount still lets the locks of one round into one record, and exceeds the commands that one gateway has in progress.
+const reservedCommandCount = auction.MaxOperationCount - auction.MaxCountPerRound
+
 // draft is a record with what it decides. The verdicts hold once the record is final.
 type draft struct {
 	// record is nil if there is nothing to record.
@@ -53,9 +56,7 @@ func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 				return
 			}
 		}
-		for next.AddLock() == nil {
-			continue
-		}
+		addDueLocks(next, len(requests))
 		s.sharings.addFirstValid(state, next, version, sharings)
 		s.addErasure(state, next)
 		for _, waiting := range requests {
@@ -71,6 +72,15 @@ func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 		return nil, shortage
 	}
 	return result, err
+}
+
+// addDueLocks leaves room for waiting commands, whose deadlines could pass behind a backlog of locks.
+func addDueLocks(next *auction.Draft, commandCount int) {
+	for range auction.MaxOperationCount - min(commandCount, reservedCommandCount) {
+		if next.AddLock() != nil {
+			return
+		}
+	}
 }
 
 // sharingFilter verifies a sharing that the log refuses only once per record and roster version.
