@@ -114,11 +114,24 @@ func (c *auctionCache) addAuction(added *Auction, known *Auction) error {
 
 // GetAuction returns the current version of the market's auction with name, or ErrUnknownAuction.
 func (c *Client) GetAuction(ctx context.Context, name string) (*Auction, error) {
-	if c.auctionWaits.queries.Acquire(ctx, 1) != nil {
+	request, waits := &tuvalov1.GetAuctionRequest{Name: name}, &c.auctionWaits
+	if waits.queries.Acquire(ctx, 1) != nil {
 		return nil, fmt.Errorf("get auction %.80q: %w", name, context.Cause(ctx))
 	}
-	defer c.auctionWaits.queries.Release(1)
-	return c.fetchAuction(ctx, callPlan{}, &tuvalov1.GetAuctionRequest{Name: name}, nil)
+	found, err := c.fetchAuction(ctx, callPlan{endsIfUnavailable: true}, request, nil)
+	waits.queries.Release(1)
+	// Gateways without a leader refuse only pending auctions. Such queries take turns, apart from new ones, so that they block no other.
+	for isUnanswered := connect.CodeOf(err) == connect.CodeUnavailable && !errors.Is(err, context.Cause(ctx)); isUnanswered; {
+		if waits.retries.Acquire(ctx, 1) != nil {
+			return nil, explainTimeout(ctx, err)
+		}
+		turnContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		found, err = c.fetchAuction(turnContext, callPlan{}, request, nil)
+		isUnanswered = err != nil && isExpired(turnContext) && !isExpired(ctx)
+		cancel()
+		waits.retries.Release(1)
+	}
+	return found, err
 }
 
 // fetchAuction accepts only a continuation of known, which may be nil.

@@ -15,7 +15,6 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -70,7 +69,12 @@ func TestPendingAuctionsDoNotBlockALockedOneWithoutALeader(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	_, err = m.client.GetAuction(ctx, "bridge") // OpenAuction starts with this call.
-	knownbug.ExpectFailure(t, "the retries for 32 pending auctions hold all of a client's query slots", func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	require.NoError(t, err)
+
+	// Further ones wait for their turn, and block no other either.
+	for index := pendingCount; index < 3*pendingCount; index++ {
+		startOpening(index)
+	}
+	_, err = m.client.GetAuction(devnettest.NewContext(t), "bridge")
+	require.NoError(t, err)
 }

@@ -15,6 +15,7 @@ const (
 	// maxAuctionPolls bounds a client's long polls for auctions that are not due to be locked. Each takes a connection of every gateway's proxy.
 	maxAuctionPolls = 8
 	// maxAuctionQueries bounds the concurrent calls of GetAuction, with which each wait for an auction starts.
+	// As many again may be repeating a query that a gateway has answered with "unavailable".
 	maxAuctionQueries = 32
 	// auctionListInterval is how late the other waits see a change. It is far below the ten seconds between a lock and its opening.
 	auctionListInterval = time.Second
@@ -56,7 +57,7 @@ func (q *sharedQuery[T]) fetchResult(
 
 // auctionWaits bounds the requests of a client's waits for auctions.
 type auctionWaits struct {
-	polls, queries *semaphore.Weighted
+	polls, queries, retries *semaphore.Weighted
 	// pendingVersions maps the number of each pending auction to its version.
 	pendingVersions sharedQuery[map[uint64]uint64]
 }

@@ -42,6 +42,8 @@ type callPlan struct {
 	allowHedge func() bool
 	// isUpload doubles a node's attemptTimeout each time that it expires, because a repeated request starts from its first byte.
 	isUpload bool
+	// endsIfUnavailable makes the first "unavailable" that a node sends the call's error.
+	endsIfUnavailable bool
 	// refusalCount is the number of distinct nodes whose equal refusals end the
 	// call; 0 means a majority. The call also ends once every node has refused.
 	refusalCount int
@@ -236,7 +238,10 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 			}
 			lastError = fmt.Errorf("%s: %w", result.node.member.Name, result.err)
 			if connect.IsWireError(result.err) && connect.CodeOf(result.err) == connect.CodeUnavailable {
-				lastAnswer = timedError{lastError, time.Now()}
+				if lastAnswer = (timedError{lastError, time.Now()}); plan.endsIfUnavailable {
+					result.node.markFailed()
+					return zero, lastError
+				}
 			}
 			if result.node == c.pinned && connect.CodeOf(result.err) == connect.CodeUnimplemented {
 				return zero, lastError // Options.ReleaseURL names a server without releases, and there is no other to ask.

@@ -140,6 +140,7 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 	c.triggers.querying, c.triggers.sendMargin = semaphore.NewWeighted(1), options.getSendMargin()
 	c.schedule.fetching, c.cutoffs.querying = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	c.auctionWaits.polls, c.auctionWaits.queries = semaphore.NewWeighted(maxAuctionPolls), semaphore.NewWeighted(maxAuctionQueries)
+	c.auctionWaits.retries = semaphore.NewWeighted(maxAuctionQueries)
 	c.latency.gateways = map[*endpoint]gatewayLatency{}
 	c.sealers.sealers = map[bid.Target]func() (*bid.Sealer, error){}
 	c.getKeyPool = sync.OnceValue(c.startKeyPool)

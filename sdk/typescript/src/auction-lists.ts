@@ -1,16 +1,21 @@
 // The gateways' unverified list of auctions. Polling it shows the changes of any number of auctions, and holds no connection.
-import type { Scope } from "./deadline.js";
+import type { Auction } from "./auction-records.js";
+import { isUnavailableAnswer, type Scope } from "./deadline.js";
 import { VerificationError } from "./errors.js";
 import { AuctionStatus, type AuctionSummary } from "./generated/tuvalo/v1/auction_pb.js";
-import type { Endpoint, NodePool } from "./nodes.js";
+import type { CallPlan, Endpoint, NodePool } from "./nodes.js";
 import { SharedQueries } from "./query-batches.js";
 
 /** A poll costs up to 256 summaries for each watched auction that is far from the others. */
 const POLL_INTERVAL_MS = 1000;
+/** How long before its opening an auction is locked. */
+const CHANGE_LEAD_MS = 10_000;
+
+type KnownState = Pick<Auction, "number" | "version" | "openingRound">;
 
 /** Returns the auctions after `afterNumber`, and the gateway that has listed them. */
-export function fetchAuctionPage(nodes: NodePool, scope: Scope, afterNumber: number, onlyPending: boolean, first?: Endpoint) {
-  return nodes.call(scope, { roles: ["gateways"], first }, async (gateway, signal) => {
+export function fetchAuctionPage(nodes: NodePool, scope: Scope, afterNumber: number, onlyPending: boolean, plan?: Omit<CallPlan, "roles">) {
+  return nodes.call(scope, { roles: ["gateways"], ...plan }, async (gateway, signal) => {
     const { auctions } = await gateway.auctions.listAuctions({ afterNumber: BigInt(afterNumber), onlyPending }, { signal });
     if (auctions.some(({ number }, index) => number <= (auctions[index - 1]?.number ?? afterNumber))) throw new VerificationError("the list of auctions is not ascending");
     return { gateway, auctions };
@@ -23,19 +28,19 @@ interface Listing {
 }
 
 export class AuctionListPoller {
-  readonly #waiters = new Set<{ number: number }>();
+  readonly #waiters = new Set<KnownState>();
   readonly #polls = new SharedQueries<Map<number, Listing>>();
   #pollCount = 0;
 
   constructor(private readonly nodes: NodePool) {}
 
-  /** Waits for the next poll. Returns its gateway if that claims a later version of auction `number`, or its lock. */
-  async pollChange(scope: Scope, number: number, knownVersion: number): Promise<Endpoint | undefined> {
-    const waiter = { number };
+  /** Waits for the next poll. Returns its gateway if that claims a later version than `known`, or its lock. */
+  async pollChange(scope: Scope, known: KnownState): Promise<Endpoint | undefined> {
+    const waiter = { ...known };
     this.#waiters.add(waiter);
     const listings = await this.#polls.runQuery(scope, "", (poll) => this.#fetchListings(poll)).finally(() => this.#waiters.delete(waiter));
-    const listing = listings.get(number);
-    return listing && (listing.summary.version > knownVersion || listing.summary.status === AuctionStatus.LOCKED) ? listing.gateway : undefined;
+    const listing = listings.get(known.number);
+    return listing && (listing.summary.version > known.version || listing.summary.status === AuctionStatus.LOCKED) ? listing.gateway : undefined;
   }
 
   async #fetchListings(scope: Scope): Promise<Map<number, Listing>> {
@@ -44,11 +49,22 @@ export class AuctionListPoller {
     const gateways = this.nodes.chain.getGateways().map((member) => this.nodes.getEndpoint(member));
     const first = gateways[this.#pollCount++ % gateways.length];
     const listings = new Map<number, Listing>();
-    for (const number of [...this.#waiters].map((waiter) => waiter.number).toSorted((a, b) => a - b)) {
-      if (listings.has(number)) continue;
-      const { gateway, auctions } = await fetchAuctionPage(this.nodes, scope, number - 1, false, first);
-      if (auctions.length === 0) break;
-      for (const summary of auctions) listings.set(Number(summary.number), { gateway, summary });
+    // Gateways without a leader refuse a page that starts with a pending auction, after seconds. So the auctions whose locks are due come first.
+    const isDue = ({ openingRound }: KnownState) => this.nodes.chain.genesis.getTriggerTimeMs(openingRound) <= Date.now() + CHANGE_LEAD_MS;
+    const waiters = [...this.#waiters].toSorted((a, b) => a.number - b.number);
+    const [due, others] = [waiters.filter(isDue), waiters.filter((waiter) => !isDue(waiter))];
+    for (const group of [due, others]) {
+      for (const { number } of group) {
+        if (listings.has(number)) continue;
+        try {
+          const { gateway, auctions } = await fetchAuctionPage(this.nodes, scope, number - 1, false, { first, endsIfUnavailable: true });
+          if (auctions.length === 0) break;
+          for (const summary of auctions) listings.set(Number(summary.number), { gateway, summary });
+        } catch (error) {
+          if (!isUnavailableAnswer(error)) throw error;
+          if (group === others) break;
+        }
+      }
     }
     return listings;
   }

@@ -4,9 +4,9 @@ import { AuctionListPoller, fetchAuctionPage } from "./auction-lists.js";
 import { type Auction, verifyHistory } from "./auction-records.js";
 import { checkAuctionKey } from "./bid.js";
 import type { Chain } from "./chain.js";
-import type { Scope } from "./deadline.js";
+import { isUnavailableAnswer, Scope } from "./deadline.js";
 import { RefusalError, VerificationError } from "./errors.js";
-import { type CallPlan, hasCode, type NodePool } from "./nodes.js";
+import { ATTEMPT_TIMEOUT_MS, type CallPlan, hasCode, type NodePool } from "./nodes.js";
 import { PollScheduler } from "./polls.js";
 import { KeyedQueryBatcher, SharedQueries } from "./query-batches.js";
 
@@ -31,6 +31,8 @@ export class AuctionCache {
   readonly #batcher = new KeyedQueryBatcher<Auction>(MAX_BATCH_DELAY_MS);
   /** Bounds the concurrent queries about different auctions. They have round 0, which counts as answered. */
   readonly #queries = new PollScheduler(() => 0);
+  /** The same for the queries that a gateway has answered with "unavailable". */
+  readonly #retries = new PollScheduler(() => 0);
   readonly #waits = new SharedQueries<Auction>();
   readonly #listPoller: AuctionListPoller;
   #hasLongPoll = false;
@@ -53,10 +55,10 @@ export class AuctionCache {
    * Waits until the auction has a later version than `known`, or has ended. The caller must not modify the result.
    * A long poll holds up to two connections to each gateway, so only one auction has one, and the others share polls of the list.
    */
-  waitChange(caller: Scope, { name, number, version }: Auction): Promise<Auction> {
+  waitChange(caller: Scope, { name, number, version, openingRound }: Auction): Promise<Auction> {
     return this.#waits.runQuery(caller, `${number} ${version}`, async (scope) => {
       while (this.#hasLongPoll) {
-        const first = await this.#listPoller.pollChange(scope, number, version);
+        const first = await this.#listPoller.pollChange(scope, { number, version, openingRound });
         const state = first && (await this.#queryState(scope, name, { first }));
         if (state && (state.version > version || !isPending(state))) return state;
       }
@@ -77,8 +79,22 @@ export class AuctionCache {
     return this.#keyQueries.runQuery(caller, locked.name, (scope) => this.#keyPolls.run(scope, locked.openingRound, fetchKey)).catch(rethrowKeyLoss);
   }
 
-  #queryState(scope: Scope, name: string, plan?: Pick<CallPlan, "first">): Promise<Auction> {
-    return this.#queries.run(scope, 0, (query, extraHedgeDelayMs) => this.#requestState(query, name, 0, { ...plan, extraHedgeDelayMs }));
+  /** Gateways without a leader refuse only pending auctions. Such queries take turns, apart from new ones, so that they block no other. */
+  async #queryState(scope: Scope, name: string, plan?: Pick<CallPlan, "first">): Promise<Auction> {
+    try {
+      return await this.#queries.run(scope, 0, (query, extraHedgeDelayMs) => this.#requestState(query, name, 0, { ...plan, extraHedgeDelayMs, endsIfUnavailable: true }));
+    } catch (error) {
+      if (!isUnavailableAnswer(error)) throw error;
+    }
+    for (;;) {
+      const state = await this.#retries.run(scope, 0, (query, extraHedgeDelayMs) => new Scope(query.signal).setTimeout(ATTEMPT_TIMEOUT_MS).run((turn) => {
+        query.reportFailuresOf(turn);
+        return this.#requestState(turn, name, 0, { extraHedgeDelayMs }).catch((error: unknown) => {
+          if (query.signal.aborted || !turn.signal.aborted) throw error;
+        });
+      }));
+      if (state) return state;
+    }
   }
 
   /** Waits until the auction's version is above `knownVersion`, or the auction has ended. It never returns an older state than before. */

@@ -29,6 +29,11 @@ function removeFollower(signal: AbortSignal, scope: Scope): void {
   if (scopes?.delete(scope) && scopes.size === 0) signal.removeEventListener("abort", endFollowers);
 }
 
+/** Connect gives a failed connection the same code, but also a cause. */
+export function isUnavailableAnswer(error: unknown): boolean {
+  return error instanceof ConnectError && error.cause === undefined && error.code === Code.Unavailable;
+}
+
 /** The signal of one call, which aborts with its parent, on a timeout or on `end`. */
 export class Scope {
   /** The latest failure of a node, which a timeout reports. */
@@ -54,8 +59,7 @@ export class Scope {
     // Connect wraps a failed connection, and gives a node's own error no cause.
     const isConnectionFailure = cause instanceof ConnectError && cause.cause !== undefined;
     if (isConnectionFailure && performance.now() - this.#answeredAtMs < ANSWER_LIFETIME_MS) return;
-    const isAnswer = !isConnectionFailure && cause instanceof ConnectError && cause.code === Code.Unavailable;
-    this.#answeredAtMs = isAnswer ? performance.now() : -Infinity;
+    this.#answeredAtMs = isUnavailableAnswer(cause) ? performance.now() : -Infinity;
     this.#lastError = new Error(`${nodeName}: ${getMessage(cause)}`, { cause });
   }
 

@@ -3,7 +3,7 @@ import { type Client, Code, ConnectError, createClient } from "@connectrpc/conne
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { defaultFetch } from "#fetch";
 import type { Chain } from "./chain.js";
-import { getBackoffMs, Scope } from "./deadline.js";
+import { getBackoffMs, isUnavailableAnswer, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
 import { UnknownRosterError, VerificationError } from "./errors.js";
 import { AnchorService } from "./generated/tuvalo/v1/anchor_pb.js";
@@ -85,6 +85,8 @@ export interface CallPlan {
   excluded?: Endpoint[];
   /** Is asked before the others, whatever its health. */
   first?: Endpoint;
+  /** Makes the first "unavailable" that a node sends the call's error. */
+  endsIfUnavailable?: boolean;
   /** The number of distinct nodes whose equal refusals end the call. The default is a majority. The call also ends once all have refused. */
   refusalCount?: number;
 }
@@ -247,6 +249,7 @@ export class NodePool {
         scope.recordFailure(endpoint.name, error);
         if (!(error instanceof ConnectError && REFUSAL_CODES.has(error.code))) {
           this.markFailed(endpoint);
+          if (plan.endsIfUnavailable && isUnavailableAnswer(error)) return call.end(error);
         } else {
           refused.set(endpoint, { error, receivedAtMs: Date.now() });
           const decision = findDecision([...refused.values()], listNodes().length, refusalCount) ?? findDecisionOfVoters();

@@ -1,7 +1,9 @@
 // Concurrent calls about auctions share their requests.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { fromBinary } from "@bufbuild/protobuf";
 import { defaultFetch } from "../dist/fetch-node.js";
+import { ListAuctionsRequestSchema } from "../dist/generated/tuvalo/v1/auction_pb.js";
 import { Client, parseBid, TraderKey } from "../dist/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
 
@@ -72,4 +74,50 @@ test("waits for many auctions hold few connections, and see each change although
   await Promise.all([checks, watches]);
   assert.ok(pendingCount <= 4 * devnet.gateways.length, `${pendingCount} requests were pending`);
   assert.deepEqual([...new Set(statuses.values())], ["cancelled"]);
+});
+
+// Gateways without a leader answer so for every pending auction.
+const refuseAsUnavailable = () => Promise.resolve(new Response(JSON.stringify({ code: "unavailable", message: "the gateways have no leader" }),
+  { status: 503, headers: { "Content-Type": "application/json", "Tuvalo-Node": "1" } }));
+
+test("queries that the gateways cannot answer do not block another auction", async () => {
+  await runAuction("create answered --close +3000");
+  const refusedNames = new Set();
+  const client = new Client(devnet.networkFile, {
+    fetch(url, init) {
+      const name = url.endsWith("/GetAuction") && /pending-\d+/.exec(Buffer.from(init.body).toString())?.[0];
+      return name ? refusedNames.add(name) && refuseAsUnavailable() : defaultFetch(url, init);
+    },
+  });
+  const controller = new AbortController();
+  const queries = Promise.allSettled(Array.from({ length: 100 }, (_, index) => client.getAuction(`pending-${index}`, { ...OPTIONS, signal: controller.signal })));
+  try {
+    await waitUntil("32 queries are refused", () => refusedNames.size >= 32);
+    assert.equal((await client.getAuction("answered", { timeoutMs: 60_000 })).name, "answered");
+  } finally {
+    controller.abort();
+    await queries;
+  }
+});
+
+test("a watch sees a lock although the gateways cannot list an earlier auction", async () => {
+  for (const name of ["polled", "unlisted"]) await runAuction(`create ${name} --close +3000`);
+  const { number } = JSON.parse((await runAuction("create locking --close +20")).stdout);
+  const client = new Client(devnet.networkFile, {
+    fetch: (url, init) => (url.endsWith("/ListAuctions") && fromBinary(ListAuctionsRequestSchema, init.body).afterNumber < number - 1 ? refuseAsUnavailable() : defaultFetch(url, init)),
+  });
+  const [controller, statuses, watches] = [new AbortController(), new Map(), []];
+  try {
+    // The first watch takes the client's only long poll.
+    for (const name of ["polled", "unlisted", "locking"]) {
+      watches.push((async () => {
+        for await (const { status } of client.watchAuction(name, { signal: controller.signal })) statuses.set(name, status);
+      })().catch(() => {}));
+      await waitUntil(`the first state of ${name}`, () => statuses.has(name));
+    }
+    await waitUntil("the watch sees the lock", () => statuses.get("locking") === "locked");
+  } finally {
+    controller.abort();
+    await Promise.all(watches);
+  }
 });
