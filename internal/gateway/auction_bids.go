@@ -27,7 +27,7 @@ func (a storableAuctions) WaitCurrent(ctx context.Context) error {
 func (g *gateway) startAuctionRetention() {
 	expirer := retention.AuctionExpirer{
 		Log: g.log, Auctions: g.catalog, GetReleasedLock: func() auction.LockNumber { return auction.LockNumber(g.lockReleaser.GetReleasedThrough()) },
-		GetLostLocks: g.lockReleaser.GetLost,
+		GetLostLocks: g.lockReleaser.GetLost, DiscardLostSet: g.newRebuilder().DiscardLostSet,
 	}
 	g.startLeaderTask("expiry of auctions", func(ctx context.Context) (bool, error) { return false, expirer.RunPass(ctx) })
 }

@@ -422,37 +422,59 @@ func TestAuctionIsShownOnlyAsFarAsTheRegistryVouchesForIt(t *testing.T) {
 	require.True(t, isListUndecided())
 }
 
-func TestAuctionWhoseSetIsLostTakesBidsAgainAfterItsRestore(t *testing.T) {
-	t.Parallel()
-	n := startAuctionNetwork(t, time.Hour)
-	closingRound := n.getRoundAfter(time.Hour)
-	tender := n.submitCommand(n.newCreate("tender", closingRound, closingRound))
-	first, second := n.sealBid(tender, "first"), n.sealBid(tender, "second")
+// storeAndLoseBid deletes the only set of an auction at every gateway. It returns the last gateway's file.
+func (n auctionFixture) storeAndLoseBid(current *auction.Auction, sealed *bid.Sealed) (setPath string, setData []byte) {
+	t := n.t
 	// The log must not bring the bid back, so every gateway applies it before its last flush.
 	for _, member := range n.gateways {
-		require.Equal(t, accepted, n.submitBid(member, tender, first))
+		require.Equal(t, accepted, n.submitBid(member, current, sealed))
 	}
 	devnettest.StopNodes(n.gateways...)
-	var setPath string
-	var setData []byte
 	for _, member := range n.gateways {
 		setPath = requireValue(filepath.Glob(filepath.Join(member.Config.DataDirectory, "history/bids/*-auction-*")))(t)[0]
 		setData = requireValue(os.ReadFile(setPath))(t)
 		require.NoError(t, errors.Join(os.Remove(setPath), os.Remove(filepath.Join(member.Config.DataDirectory, "history/inventory"))))
 		member.Start()
 	}
+	return setPath, setData
+}
+
+func TestSetThatEveryGatewayHasLostExpiresWithItsAuction(t *testing.T) {
+	t.Parallel()
+	n := startAuctionNetwork(t, time.Second)
+	closingRound, gateway := n.getRoundAfter(time.Hour), n.gateways[0]
+	tender := n.submitCommand(n.newCreate("tender", closingRound, closingRound))
+	lost := n.sealBid(tender, "lost")
+	n.storeAndLoseBid(tender, lost)
+	waitForLostSetWarning(t, gateway, true)
+	require.Empty(t, n.fetchAuction(gateway, "tender").GetIncompleteClosingRounds(), "an operator may still restore the set")
+
+	n.submitCommand(newChange(tender, auction.ActionCancel, 0, 0))
+	wait.Until(t, wait.NewCheck("the expiry", func() bool { return n.lookupBid(gateway, tender, lost).GetExpiredRound() == uint64(closingRound) }))
+	waitForLostSetWarning(t, gateway, false)
+	require.Equal(t, []uint64{uint64(closingRound)}, n.fetchAuction(gateway, "tender").GetIncompleteClosingRounds())
+}
+
+func waitForLostSetWarning(t *testing.T, gateway *devnettest.InProcessNode, isExpected bool) {
+	wait.Until(t, wait.NewCheck("a change of the warning about the lost set", func() bool {
+		return strings.Contains(strings.Join(gateway.Server.Runtime.GetStatus().GetWarnings(), "; "), "no gateway has a whole copy") == isExpected
+	}))
+}
+
+func TestAuctionWhoseSetIsLostTakesBidsAgainAfterItsRestore(t *testing.T) {
+	t.Parallel()
+	n := startAuctionNetwork(t, time.Hour)
+	closingRound := n.getRoundAfter(time.Hour)
+	tender := n.submitCommand(n.newCreate("tender", closingRound, closingRound))
+	first, second := n.sealBid(tender, "first"), n.sealBid(tender, "second")
+	setPath, setData := n.storeAndLoseBid(tender, first)
 	gateway := n.gateways[0]
-	waitForWarning := func(isExpected bool) {
-		wait.Until(t, wait.NewCheck("a change of the warning about the lost set", func() bool {
-			return strings.Contains(strings.Join(gateway.Server.Runtime.GetStatus().GetWarnings(), "; "), "no gateway has a whole copy") == isExpected
-		}))
-	}
-	waitForWarning(true)
+	waitForLostSetWarning(t, gateway, true)
 	response := requireValue(callUntilAvailable(n.fixture, newBidClient(gateway).SubmitBids, &tuvalov1.SubmitBidsRequest{Bids: [][]byte{second.Bytes()}}))(t)
 	require.Equal(t, tuvalov1.Limit_LIMIT_SET_LOST, response.GetVerdicts()[0].GetRefusal().GetLimit())
 
 	require.NoError(t, os.WriteFile(setPath, setData, 0o600))
-	waitForWarning(false)
+	waitForLostSetWarning(t, gateway, false)
 	require.Equal(t, accepted, n.submitBid(gateway, tender, second))
 }
 

@@ -161,11 +161,15 @@ func (g *gateway) listRevocations() (witness.Revocations, error) {
 	return witness.Revocations{Traders: traders, Credentials: g.log.ListRevokedCredentials()}, err
 }
 
-func (g *gateway) registerRecovery() {
-	rebuilder := &rebuild.Rebuilder{
+func (g *gateway) newRebuilder() *rebuild.Rebuilder {
+	return &rebuild.Rebuilder{
 		Group: g.group, Log: g.log, Survivor: g.log.WithGroup(g.group), Store: g.store, History: g.history, Anchors: g.anchors,
 		Auctions: g.catalog, Witness: g.witness, Follower: g.follower, Locks: g.locks, GetRegistryTime: g.clock.GetTime, Logger: g.runtime.Log,
 	}
+}
+
+func (g *gateway) registerRecovery() {
+	rebuilder := g.newRebuilder()
 	g.runtime.OnStatus(rebuilder.FillStatus)
 	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder, g.witness)
 }

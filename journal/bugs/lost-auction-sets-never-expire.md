@@ -10,7 +10,8 @@
 
 **Cost.** A marked auction without bids now expires like one with bids.
 
-**Still open.** A lost set that is marked or has no anchor expires only after `admin recover --discard-lost-rounds`, which `status` advises.
-Its root is unknown, and an automatic discard would replace a signed root without an operator. Committing each root at the close would need a new command.
+**A second fix.** A lost set that is marked or has no anchor has no known root, and at first still needed `admin recover --discard-lost-rounds`.
+The leader now discards it when its retention ends, if every gateway has said that it has no copy and none has a read error. Until then an operator can restore the file.
+The gateways then sign a marked, empty root, as after an operator's discard. Committing each root at the close was rejected: it needs a new command, and does not cover a set that is lost while it is open.
 
-**Tests.** `retention.TestAuctionWhoseOnlySetWasDiscardedExpires` and `TestLostSetOfAnAuctionExpiresWithTheRootOfItsAnchor`. `TestLostSetOfAnAuctionExpiresWithoutAnAnchor` is an expected failure.
+**Tests.** `retention.TestAuctionWhoseOnlySetWasDiscardedExpires`, `TestLostSetOfAnAuctionExpiresWithTheRootOfItsAnchor`, `TestLostSetOfAnAuctionExpiresWithoutAnAnchor` and `gateway.TestSetThatEveryGatewayHasLostExpiresWithItsAuction`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -84,13 +85,25 @@ func (m *Machine) isAuctionExpired(number auction.Number) bool {
 	return m.store.IsAuctionExpired(setkey.Make(number, 1))
 }
 
+// UnreadableSetError is the failure of ExpireAuction if the root of a set is unknown.
+type UnreadableSetError struct {
+	Key   network.Round
+	cause error
+}
+
+func (e *UnreadableSetError) Error() string {
+	return fmt.Sprintf("read closing round %d of auction %d: %v", setkey.GetRound(e.Key), setkey.GetNumber(e.Key), e.cause)
+}
+
+func (e *UnreadableSetError) Unwrap() error { return e.cause }
+
 // ExpireAuction replaces the bids of an auction that IsDue by their bid sets. It has no effect if a set has changed meanwhile.
 // The sets of a cancelled auction need not have closed.
 func (l *Log) ExpireAuction(ctx context.Context, due RetainedAuction) error {
 	command := statekv.AppendUint64([]byte{commandExpireAuction}, due.Number)
 	for _, key := range due.SetKeys {
 		if set, err := l.readAuctionSet(ctx, key); err != nil {
-			return err
+			return &UnreadableSetError{key, err}
 		} else if set.BidCount > 0 {
 			command, _ = binary.Append(command, binary.BigEndian, set) // The type has a fixed size.
 		}

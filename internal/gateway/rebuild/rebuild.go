@@ -182,6 +182,27 @@ func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) err
 	if lost.IsEmpty() {
 		return errors.New("the group has a leader, and this gateway knows of no lost round")
 	}
+	return r.discardRounds(ctx, version, lost)
+}
+
+// DiscardLostSet discards one set of an auction if every gateway has lost it. A read error or a silent gateway prevents that,
+// and so does a removed one that may have the set.
+func (r *Rebuilder) DiscardLostSet(ctx context.Context, key network.Round) (isDiscarded bool, err error) {
+	version := r.Log.GetHistoryVersion()
+	if len(r.Group.ListRecoverySources()) > 0 {
+		return false, nil
+	} else if isLost, err := r.History.IsSetLost(ctx, key); !isLost {
+		return false, err
+	}
+	lost := segment.Rounds{Bids: roundset.New(key, key)}
+	if err := r.discardRounds(ctx, version, lost); err != nil {
+		return false, err
+	}
+	r.Logger.Warn("a set that every gateway has lost is discarded, because its retention has ended", "set", describeSets(lost.Bids))
+	return true, nil
+}
+
+func (r *Rebuilder) discardRounds(ctx context.Context, version bidlog.HistoryVersion, lost segment.Rounds) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
 	defer cancel()
 	if err := r.Witness.ConfirmDiscard(ctx, r.listDiscardedSets(lost)); err != nil {

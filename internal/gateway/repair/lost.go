@@ -53,6 +53,15 @@ func (s *Repairer) FindLostOrUnreadable(ctx context.Context, ignoreUnreachable b
 	return s.findLost(ctx, salvageOptions{ignoreUnreachable: ignoreUnreachable, acceptsLoss: true})
 }
 
+// IsSetLost is FindLost for one set of an auction. It calls no peer unless GetLostRounds has the set.
+func (s *Repairer) IsSetLost(ctx context.Context, key network.Round) (bool, error) {
+	if !s.GetLostRounds().Contains(key) {
+		return false, nil
+	}
+	lost, err := s.findIrreparable(ctx, segment.Rounds{Bids: roundset.New(key, key)}, salvageOptions{})
+	return err == nil && lost.Contains(key), err
+}
+
 // salvageOptions is zero for a salvage without an operator.
 type salvageOptions struct{ ignoreUnreachable, acceptsLoss bool }
 

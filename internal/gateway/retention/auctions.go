@@ -3,6 +3,7 @@ package retention
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type AuctionExpirer struct {
 	GetReleasedLock func() auction.LockNumber
 	// GetLostLocks returns the locks whose keys this gateway cannot get.
 	GetLostLocks func() roundset.Set
+	// DiscardLostSet discards the set with key if every gateway has lost it.
+	DiscardLostSet func(ctx context.Context, key network.Round) (isDiscarded bool, err error)
 }
 
 // RunPass is a task of the leader.
@@ -38,13 +41,29 @@ func (e AuctionExpirer) RunPass(ctx context.Context) error {
 		// The stored end can be too early: an earlier version may have committed it, or a leader from before a recovery.
 		if stored.IsDue && e.hasEndedBy(stored, progress.ExpiredThrough) {
 			// An auction whose bids are unreadable must not hold up the others.
-			err = cmp.Or(e.Log.ExpireAuction(ctx, stored), err)
+			err = cmp.Or(e.expireAuction(ctx, stored), err)
 		} else if !stored.HasEnded && e.hasEndedBy(stored, progress.ClosedThrough) {
 			ended = append(ended, stored.Number)
 		}
 	}
 	if len(ended) > 0 {
 		err = cmp.Or(e.Log.EndAuctions(ctx, ended), err)
+	}
+	return err
+}
+
+// expireAuction marks a set whose root nobody can compute any more. Its bids would be deleted now in any case.
+func (e AuctionExpirer) expireAuction(ctx context.Context, due bidlog.RetainedAuction) error {
+	err := e.Log.ExpireAuction(ctx, due)
+	for range due.SetKeys {
+		unreadable, isUnreadable := errors.AsType[*bidlog.UnreadableSetError](err)
+		if !isUnreadable {
+			break
+		}
+		if isDiscarded, discardErr := e.DiscardLostSet(ctx, unreadable.Key); !isDiscarded {
+			return errors.Join(err, discardErr)
+		}
+		err = e.Log.ExpireAuction(ctx, due)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package retention_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -109,6 +109,9 @@ func newLostAuction(t *testing.T) (cluster *bidlogtest.Cluster, set proof.BidSet
 	expirer := retention.AuctionExpirer{
 		GetLostLocks: func() roundset.Set { return nil },
 		Log:          cluster.Leader.Log, Auctions: auctions.NewCatalog(copied, cluster.Chain.MarketID, nil), GetReleasedLock: func() auction.LockNumber { return 1 },
+		DiscardLostSet: func(ctx context.Context, key network.Round) (bool, error) {
+			return true, cluster.Leader.DiscardRounds(ctx, segment.Rounds{Bids: roundset.New(key, key)})
+		},
 	}
 	return cluster, proof.ComputeBidSet(submission.GetSetKey(), []network.Hash{submission.Hash}), func() error {
 		require.NoError(t, expirer.RunPass(t.Context()))
@@ -141,9 +144,7 @@ func TestLostSetOfAnAuctionExpiresWithTheRootOfItsAnchor(t *testing.T) {
 
 func TestLostSetOfAnAuctionExpiresWithoutAnAnchor(t *testing.T) {
 	cluster, set, passRetention := newLostAuction(t)
-	err := passRetention()
-	knownbug.ExpectFailure(t, "a lost set without an anchor keeps its auction until an operator discards it", func(t require.TestingT) {
-		require.NoError(t, err)
-		require.True(t, cluster.Leader.History.IsAuctionExpired(set.Round))
-	})
+	require.NoError(t, passRetention())
+	require.True(t, cluster.Leader.History.IsAuctionExpired(set.Round))
+	require.True(t, cluster.Leader.GetIncompleteRounds().Contains(set.Round), "its empty root must not pass for the whole set")
 }
