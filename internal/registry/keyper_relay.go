@@ -17,7 +17,9 @@ import (
 const relayHedgeDelay = 600 * time.Millisecond
 
 // relayedKinds are the auction log's calls to a keyper. Each may be repeated, and the keyper takes it from any registry node.
-var relayedKinds = []transport.Kind{transport.KindAuctionSignerStatus, transport.KindAuctionSign, transport.KindRegister}
+var relayedKinds = []transport.Kind{
+	transport.KindAuctionSignerStatus, transport.KindAuctionSign, transport.KindRegister, transport.KindErasureApproval, transport.KindTakeoverApproval,
+}
 
 // keyperRelay is a transport.Caller that reaches every keyper to which some registry node is connected. It is safe for concurrent use.
 //

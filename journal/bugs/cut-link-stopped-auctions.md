@@ -7,7 +7,7 @@
 **Cause.** The leader read the keypers, wrote its proposal and collected the votes only over its own connections.
 
 **Fix.** A registry node that is not connected to a keyper asks the others which of them is, with the call that the DKG's planner already uses, and sends its request through that node.
-Only three kinds are relayed, and only to keypers: a registry node would take the relay for the caller, and it signs for its leader alone.
+Only the auction log's calls are relayed, and only to keypers: a registry node would take the relay for the caller, and it signs for its leader alone.
 
 **Rejected.** A transfer of the leadership needs a node that reaches a threshold by itself, and a rule against cycles. The relay also works if every node lacks another keyper.
 

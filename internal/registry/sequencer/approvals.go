@@ -70,7 +70,7 @@ func (s *sequencer) collectTakeover(ctx context.Context) error {
 
 func (s *sequencer) collectApprovals(ctx context.Context, kind transport.Kind, subject uint64, digest network.Hash, list voteList) error {
 	request := signatureRequest{kind, binary.BigEndian.AppendUint64(nil, subject), network.RoleKeyper, digest}
-	return request.collect(ctx, s.Mesh, s.Follower.GetChain(), list)
+	return request.collect(ctx, s.Caller, s.Follower.GetChain(), list)
 }
 
 // addErasure adds the collected erasure to a draft that is still empty. One that the log refuses is collected again.
