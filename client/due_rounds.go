@@ -181,6 +181,12 @@ func (o *triggerObservation) undoBackwardStep(wallTime time.Time, monotonicAge t
 	return receivedAt.Add(max(wallTime.Sub(receivedAt), monotonicAge))
 }
 
+// convertEarlierTime returns the nodes' time at wallTime, a reading of the local clock from monotonicAge before the report. As above, the longer age counts.
+func (o *triggerObservation) convertEarlierTime(wallTime time.Time, monotonicAge time.Duration) time.Time {
+	receivedAt := o.receivedAt.Round(0)
+	return receivedAt.Add(o.clockOffset - max(receivedAt.Sub(wallTime), monotonicAge))
+}
+
 // decideDue reports whether round is due within margin, if the observation and the local clock agree on it.
 func (o *triggerObservation) decideDue(genesis *network.Genesis, round network.Round, margin time.Duration) (isDue, isDecided bool) {
 	if o == nil {

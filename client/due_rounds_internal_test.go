@@ -40,3 +40,11 @@ func TestClockOffsetSurvivesABackwardStepAndASuspension(t *testing.T) {
 	require.EqualValues(t, 1005, o.undoBackwardStep(time.Unix(975, 0), 5*time.Second).Unix())
 	require.EqualValues(t, 1060, o.undoBackwardStep(time.Unix(1060, 0), 5*time.Second).Unix())
 }
+
+func TestStartTimeSurvivesABackwardStepAndASuspension(t *testing.T) {
+	reportedAt := time.Unix(1_000_000, 0)
+	observation := &triggerObservation{receivedAt: reportedAt, clockOffset: time.Second}
+	expected := reportedAt.Add(time.Second - 12*time.Second)
+	require.Equal(t, expected, observation.convertEarlierTime(reportedAt.Add(48*time.Second), 12*time.Second), "a step of -60 s")
+	require.Equal(t, expected, observation.convertEarlierTime(reportedAt.Add(-12*time.Second), 2*time.Second), "a suspension of 10 s")
+}

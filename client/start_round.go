@@ -111,7 +111,7 @@ func (c *Client) convertLocalTime(ctx context.Context, localTime time.Time) (net
 		return 0, time.Time{}, err
 	}
 	observation := c.triggers.latest.Load()
-	networkTime := localTime.Add(observation.clockOffset)
+	networkTime := observation.convertEarlierTime(localTime, observation.receivedAt.Sub(localTime))
 	if observation.isOffsetApproximate {
 		networkTime = networkTime.Add(-c.genesis.GetPeriod())
 	}
