@@ -80,8 +80,7 @@ func (r *Rebuilder) PrepareRebuild(
 	if _, err := r.newRecoveryMark(); err != nil {
 		return nil, err
 	}
-	r.Witness.RecordDiscard(r.listDiscardedSets(repaired.lost))
-	grant, err := claimGeneration(max(scheduled.First, r.Log.GetProgress().ClosedThrough+1))
+	grant, err := claimGeneration(max(scheduled.First, r.Log.GetProgress().ClosedThrough+1), r.listDiscardedSets(repaired.lost))
 	if err != nil {
 		return nil, err
 	}
@@ -205,8 +204,11 @@ func (r *Rebuilder) DiscardLostSet(ctx context.Context, key network.Round) (isDi
 func (r *Rebuilder) discardRounds(ctx context.Context, version bidlog.HistoryVersion, lost segment.Rounds) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, consistency.ReplicationTimeout)
 	defer cancel()
-	if err := r.Witness.ConfirmDiscard(ctx, r.listDiscardedSets(lost)); err != nil {
+	// A record only grows, so a refusal for lack of witnesses must precede the first one that names the sets.
+	if err := r.Witness.ConfirmDiscard(ctx, nil); err != nil {
 		return err
+	} else if err := r.Witness.ConfirmDiscard(ctx, r.listDiscardedSets(lost)); err != nil {
+		return fmt.Errorf("%w: %w", replicaadmin.ErrOutcomeUnknown, err)
 	}
 	if len(lost.Archive) > 0 && r.Group.GetActiveFormat() >= bidlog.ProofLossFormat {
 		now, err := r.GetRegistryTime()
@@ -214,7 +216,7 @@ func (r *Rebuilder) discardRounds(ctx context.Context, version bidlog.HistoryVer
 			err = r.Log.RecordProofLoss(ctx, r.getProofLimits(now))
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", replicaadmin.ErrOutcomeUnknown, err)
 		}
 	}
 	if err = errors.Join(r.Log.DiscardRoundsAt(ctx, version, lost), r.Log.WaitCurrent(ctx)); err == nil {

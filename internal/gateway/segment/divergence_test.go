@@ -31,3 +31,23 @@ func TestSalvageDistrustsTheArchiveOnlyIfBothDivergenceFilesAreDamaged(t *testin
 	}
 	require.True(t, isDistrustedAfterDamage(divergenceName, divergenceCopyName))
 }
+
+func TestVerifyReportsEachDamagedDivergenceFile(t *testing.T) {
+	s := openStore(t, vfs.NewMem())
+	require.NoError(t, s.Sync())
+	require.NoError(t, s.divergence.save(divergence{}))
+	var expected []string
+	for _, name := range []string{divergenceName, divergenceCopyName} {
+		require.NoError(t, faultfs.RewriteFile(s.directory.FS, s.directory.Join(s.files.getName(name)), func(data []byte) []byte {
+			return slices.Repeat([]byte{0xff}, len(data))
+		}))
+		findings, err := Verify(Config{Directory: s.directory}, s.view)
+		require.NoError(t, err)
+		var actual []string
+		for _, damage := range findings {
+			actual = append(actual, damage.File)
+		}
+		expected = append(expected, s.files.getName(name))
+		require.Equal(t, expected, actual)
+	}
+}

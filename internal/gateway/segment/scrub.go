@@ -143,6 +143,12 @@ func Verify(config Config, view View) ([]datadir.Damage, error) {
 	} else if view.Sequence > 0 || !errors.Is(err, datadir.ErrNotFound) {
 		record(s.files.getName(inventoryName), err)
 	}
+	// Data of an earlier format may lack either file, also after a recovery.
+	for _, name := range []string{divergenceName, divergenceCopyName} {
+		if _, err := s.directory.ReadFile(s.files.getName(name)); !errors.Is(err, datadir.ErrNotFound) {
+			record(s.files.getName(name), err)
+		}
+	}
 	for _, rounds := range packs {
 		record(s.files.packs.GetPackName(rounds.First), s.files.packs.VerifyHeaders(rounds.First))
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -24,8 +25,8 @@ const (
 var errReplicaReplaced = errors.New("this node's replica was replaced during the recovery")
 
 // ClaimFunc commits a new generation at the witness, after which no earlier one acknowledges a bid.
-// firstOpen is the first round whose close the replica does not know to be committed.
-type ClaimFunc func(firstOpen network.Round) (witness.Grant, error)
+// firstOpen is the first round whose close the replica does not know to be committed. The claim stores discarded, unless it is refused.
+type ClaimFunc func(firstOpen network.Round, discarded roundset.Set) (witness.Grant, error)
 
 // checkRebuild refuses a rebuild that is unnecessary, or that would lose more than it has to.
 func (s *recoveryService) checkRebuild(survey replication.ReplicaSetStatus, ignoreUnreachable bool) error {
@@ -140,7 +141,7 @@ func (s *recoveryService) rebuildGroup(
 		return generation, 0, err
 	}
 	var claim *witness.Claim
-	commands, err := s.rebuilder.PrepareRebuild(ctx, request, func(firstOpen network.Round) (witness.Grant, error) {
+	commands, err := s.rebuilder.PrepareRebuild(ctx, request, func(firstOpen network.Round, discarded roundset.Set) (witness.Grant, error) {
 		gatherErr := s.witness.GatherRevocations(ctx, request.GetIgnoreUnreachable())
 		prepared, prepareErr := s.witness.PrepareClaim(ctx, firstOpen)
 		latest, err := s.waitForSurvey(ctx)
@@ -151,6 +152,7 @@ func (s *recoveryService) rebuildGroup(
 			return witness.Grant{}, err
 		}
 		claim = &prepared
+		s.witness.RecordDiscard(discarded)
 		return s.witness.CommitClaim(ctx, prepared)
 	})
 	s.isDiscardRequired.Store(errors.Is(err, ErrDiscardRequired))
