@@ -2,6 +2,7 @@ package registrysync
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -23,7 +24,24 @@ func GetUptime() time.Duration { return time.Since(processStartedAt) }
 func (f *Follower) QueryClocks(ctx context.Context) *trigger.ClockQuery {
 	ctx, cancel := context.WithTimeout(ctx, trigger.ClockQueryTimeout)
 	defer cancel()
-	roster := f.GetChain().GetLatestRoster()
+	for {
+		roster := f.GetChain().GetLatestRoster()
+		if query := f.queryRosterClocks(ctx, roster); query.IsConfirmed() || ctx.Err() != nil || !f.hasLaterRoster(roster) {
+			return query
+		}
+	}
+}
+
+func (f *Follower) hasLaterRoster(roster *network.Roster) bool {
+	return f.GetChain().GetLatestRoster().Version > roster.Version
+}
+
+// queryRosterClocks also returns once an answer has named a later roster and this node has one, because such answers do not count.
+func (f *Follower) queryRosterClocks(ctx context.Context, roster *network.Roster) *trigger.ClockQuery {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	query := trigger.NewClockQuery(roster)
 	var registries []network.Identity
 	for _, member := range roster.Registries {
@@ -36,6 +54,12 @@ func (f *Follower) QueryClocks(ctx context.Context) *trigger.ClockQuery {
 	for result := range transport.CallAll(ctx, registries, f.waitClockSample) {
 		if result.Err != nil {
 			continue
+		}
+		if result.Value.RosterVersion > roster.Version {
+			watchers.Go(func() {
+				defer cancel()
+				f.waitForProgress(ctx, func() bool { return f.hasLaterRoster(roster) })
+			})
 		}
 		if query.AddSample(result.Peer, result.Value); query.IsConfirmed() {
 			break

@@ -19,7 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// A query lasts until its timeout if the clocks disagree, or if the roster changes meanwhile.
+// A query lasts until its timeout if the clocks disagree.
 func TestSlowClockQueryDoesNotDelayTheTimeOfTheNextRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var servedRound atomic.Uint64
