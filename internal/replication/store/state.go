@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -143,6 +144,8 @@ func openState(
 func (s *State) handleBackgroundError(err error) {
 	if !IsDamage(err) {
 		s.recordFailure(err)
+		// Until the database is closed, Pebble repeats an empty flush at once, without a call of pebbleFS. It holds its lock, which forbids a sleep.
+		runtime.Gosched()
 		return
 	}
 	s.recordDamage(err)
