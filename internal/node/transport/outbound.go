@@ -12,9 +12,10 @@ import (
 
 // These count monitor intervals.
 const (
-	// Ticks and clock samples have no other path, so links with a registry node are checked more often.
+	// A dead connection is replaced at most pongTimeout and one interval after its ping, which must leave a round time within its 3 s.
+	// Ticks and clock samples have no other path, and a group may need an election afterwards, so their links are checked more often.
 	registryPingSpacing = 2
-	pingSpacing         = 4
+	pingSpacing         = 3
 	idlePingSpacing     = 20
 	pongTimeout         = 2
 	// minBytesPerInterval extends pongTimeout for the bytes ahead of the ping or its pong. It is 128 kbit/s.
@@ -59,7 +60,7 @@ func (l *link) checkDelivery() {
 	spacing := int64(pingSpacing)
 	if l.queue.pushedBytes.Load() == 0 {
 		spacing = idlePingSpacing
-	} else if target.Role == network.RoleRegistry || target.mesh.config.Role == network.RoleRegistry {
+	} else if target.Role == network.RoleRegistry || target.mesh.config.Role == network.RoleRegistry || isSameGroup(target.Role, target.mesh.config.Role) {
 		spacing = registryPingSpacing
 	}
 	switch intervalCount := check.intervalCount.Add(1); {

@@ -1,0 +1,28 @@
+# Silently dropped connections made rounds late
+
+**Found by** the node simulation, once it no longer suspended all deadlines for 4 s after a drop. This was not repeated with real processes.
+
+**How it showed.** The plans drop every connection of one group at once. New connections work. These are the worst delays of six seeds, with links of 5 ms:
+
+| Dropped connections of | Before | After |
+|---|---|---|
+| The keypers: release, s | 3.11 | 2.61 |
+| The gateways: opening, s | 3.20 | 2.39 |
+| The registry: release, s | 2.11 | Unchanged code |
+| The clients: opening, s | 0.87 | Unchanged code |
+
+**Cause.** [The earlier fix](dropped-peer-connections.md) pinged a used connection every 2 s, waited 1 s for the pong, and ended the session half a second later.
+
+**Fix.** The spacing is 1.5 s, and 1 s between the gateways of a market, which may need an election afterwards.
+
+**Cost.** A third more pings on a keyper's used connections to keypers and gateways. Their CPU time was not measured.
+
+**Test.** The plans `dropped-keyper-connections` and `dropped-gateway-connections` of `runner.TestFixedPlansKeepThePromises`.
+
+## Still open
+
+If only the Raft lanes between a majority of the gateways are dropped, rounds open after 4.2 to 4.7 s. The receiver replaces such a lane after 5 s without a byte.
+A random seed showed 7.7 s: the lane between two followers had been dropped, the leader was cut off, and a second drop followed. The plan `dropped-raft-lanes` is the expected failure.
+
+The other lanes' check would misjudge a slow Raft lane, because it counts only the bytes since the last ping. The receiver could start a handshake after 1.5 s of silence,
+and replace the lane if that overtakes it. But a receiver whose handler blocks is silent too, so that needs runs under overload and with lossy links.
