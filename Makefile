@@ -115,11 +115,11 @@ simulate:
 simulate-mutations:
 	go test ./internal/testing/simulation ./internal/protocol/auction -timeout 0 -run TestMutationsAreFound -v -mutations
 
-# Runs SEEDS seeds of the node simulation on all cores. SEED=N replays one, and LOG=FILE saves its nodes' logs.
+# Runs SEEDS seeds of the node simulation on all cores. SEED=N replays one, and LOG=FILE saves its nodes' logs. PLAN=NAME selects a fixed plan.
 FIRST_SEED ?= 1
 .PHONY: simulate-nodes test-node-simulation
 simulate-nodes:
-	@go run ./internal/testing/nodesim/simulate $(if $(SEED),-replay -first-seed $(SEED) -log "$(LOG)",-first-seed $(FIRST_SEED) -seed-count $(SEEDS))
+	@go run ./internal/testing/nodesim/simulate -plan "$(PLAN)" $(if $(SEED),-replay -first-seed $(SEED) -log "$(LOG)",-first-seed $(FIRST_SEED) -seed-count $(SEEDS))
 
 # Undoes fixes of journal/bugs, and counts the seeds that find each bug. MUTATIONS is a regular expression for their names.
 .PHONY: simulate-nodes-mutations check-nodes-mutations

@@ -79,7 +79,7 @@ func TestHandshakesThatAreDroppedInBothDirectionsAreRepeated(t *testing.T) {
 				p := newSimulatedPair(t, latency)
 				first, second := p.startMesh(0), p.startMesh(1)
 				time.Sleep(dropDelay)
-				require.Equal(t, 2, p.hosts[0].DropConnections(func(*simnet.Host) bool { return true }))
+				require.Equal(t, 2, p.hosts[0].DropConnections(func(*simnet.Host, bool) bool { return true }))
 				require.False(t, first.IsConnected(p.peers[1].Identity) || second.IsConnected(p.peers[0].Identity))
 				time.Sleep(3 * time.Second)
 				require.True(t, first.IsConnected(p.peers[1].Identity))

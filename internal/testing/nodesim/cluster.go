@@ -20,7 +20,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simdisk"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -178,10 +177,6 @@ func (c *cluster) addMachine(owner *group, isNonVoting bool) (*machine, error) {
 // listActive returns the machines that the operator has not retired.
 func (c *cluster) listActive() machines {
 	return c.machines.filter(func(member *machine) bool { return !member.isRetired })
-}
-
-func (c *cluster) listHosts() []*simnet.Host {
-	return append(convert.Map(c.machines, func(member *machine) *simnet.Host { return member.host }), c.clientHost)
 }
 
 // findMarket takes the empty name for the default market.

@@ -15,8 +15,8 @@ import (
 
 const (
 	consumerName = "reader"
-	// The consumer is added, and makes its only advance, within lastConsumerOffset each.
-	lastConsumerOffset = 15 * time.Second
+	// The consumer is added within lastConsumerOffset, and makes its only advance within maxAdvanceDelay from then.
+	lastConsumerOffset, maxAdvanceDelay = 15 * time.Second, 20 * time.Second
 	// expiryDelay lets the gateways delete what they consider expired.
 	expiryDelay = 5 * time.Second
 )
@@ -35,10 +35,11 @@ func (s *simulation) runConsumer(random *rand.Rand) {
 		}
 		s.printEvent("the %s have a consumer at round %d", gateways.name, added.NextRound)
 		addedAt, nextRound := time.Now(), added.NextRound
-		time.Sleep(drawDuration(random, time.Second, lastConsumerOffset))
+		time.Sleep(time.Duration(random.Int64N(int64(maxAdvanceDelay))))
+		passedRound := s.cluster.genesis.GetDueRound(time.Now())
 		// After a recovery the consumer may be gone, and the gateways must then keep its rounds all the same.
 		if lease, err := exchange.AcquireConsumer(ctx, consumerName, func() {}); err == nil {
-			nextRound = max(nextRound, s.cluster.genesis.GetDueRound(addedAt))
+			nextRound = max(nextRound, passedRound+1)
 			lease.Advance(nextRound)
 			s.printEvent("the consumer's advance to round %d returns %.150q", nextRound, fmt.Sprint(lease.Release(ctx, exchange)))
 		}

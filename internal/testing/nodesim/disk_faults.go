@@ -11,7 +11,10 @@ const maxTimelySyncDelay = 250 * time.Millisecond
 func (m *machine) hasTimelyDisk() bool { return m.slowDiskCount == 0 }
 
 func (s *simulation) slowDisks(current *step) {
-	targets, delay := s.drawTargets(current), drawDuration(current.random, 10*time.Millisecond, 5*time.Second)
+	s.delaySyncs(current, s.drawTargets(current), drawDuration(current.random, 10*time.Millisecond, 5*time.Second))
+}
+
+func (s *simulation) delaySyncs(current *step, targets machines, delay time.Duration) {
 	addDelay := func(increment time.Duration) {
 		for _, member := range targets {
 			member.syncDelay += increment

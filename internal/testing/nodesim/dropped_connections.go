@@ -1,21 +1,34 @@
 package nodesim
 
-import "github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simnet"
+import (
+	"time"
 
-// dropConnections silently drops some or all connections of random targets, or of the clients. New ones work, so it suspends no deadline.
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simnet"
+)
+
+// dropConnections silently drops some or all connections of random targets, or of the clients.
 func (s *simulation) dropConnections(current *step) {
-	share, count := drawElement(current.random, 0.3, 0.5, 1), 0
-	isDropped := func(*simnet.Host) bool { return current.random.Float64() < share }
-	names := "the clients"
-	if current.targets == nil && current.random.IntN(3) == 0 {
-		count = s.cluster.clientHost.DropConnections(isDropped)
-	} else {
+	share := drawElement(current.random, 0.3, 0.5, 1)
+	hosts, names := []*simnet.Host{s.cluster.clientHost}, "the clients"
+	if current.random.IntN(3) > 0 {
 		targets := s.drawTargets(current)
-		names = targets.String()
-		for _, member := range targets {
-			count += member.host.DropConnections(isDropped)
-		}
+		hosts, names = targets.listHosts(), targets.String()
 	}
+	s.printEvent("loss of %d connections of %s", s.dropShareOfConnections(current, share, hosts...), names)
+}
+
+// dropShareOfConnections counts the ends of each dropped connection as disconnected for an instant, because new connections work.
+// Otherwise a series of drops, none of which a node can notice at once, would use up any deadline.
+func (s *simulation) dropShareOfConnections(current *step, share float64, hosts ...*simnet.Host) (count int) {
 	s.hadFault = true
-	s.printEvent("loss of %d connections of %s", count, names)
+	for _, host := range hosts {
+		count += host.DropConnections(func(peer *simnet.Host, _ bool) bool {
+			isDropped := current.random.Float64() < share
+			if isDropped {
+				s.delayRoute(route{host, peer}, time.Now().Add(time.Microsecond))
+			}
+			return isDropped
+		})
+	}
+	return count
 }

@@ -74,7 +74,7 @@ var failovers = []failover{
 	{"pause-registry-minority", (*simulation).pauseProcesses, selectRegistryMinority, 0, 4 * time.Second, failoverCost{80, 100, 12, 0}},
 }
 
-// ListFailovers returns the values of Options.Failover.
+// ListFailovers returns the values of Options.Plan that are failovers.
 func ListFailovers() (names []string) {
 	for _, known := range failovers {
 		names = append(names, known.name)
@@ -85,7 +85,7 @@ func ListFailovers() (names []string) {
 func newFailoverPlan(name string, seed uint64) (*plan, error) {
 	index := slices.Index(ListFailovers(), name)
 	if index < 0 {
-		return nil, fmt.Errorf("failover %q is not one of %q", name, ListFailovers())
+		return nil, fmt.Errorf("plan %q is not one of %q", name, append(ListFailovers(), ListFixedPlans()...))
 	}
 	selected := &failovers[index]
 	load := scenario.Interval{From: node.Duration{Duration: selected.idleDuration}, To: node.Duration{Duration: selected.idleDuration + selected.loadDuration}}

@@ -198,6 +198,10 @@ func (all machines) shuffle(random *rand.Rand) machines {
 	return convert.Map(random.Perm(len(all)), func(index int) *machine { return all[index] })
 }
 
+func (all machines) listHosts() []*simnet.Host {
+	return convert.Map(all, func(member *machine) *simnet.Host { return member.host })
+}
+
 func (all machines) containsHost(host *simnet.Host) bool {
 	return slices.ContainsFunc(all, func(member *machine) bool { return member.host == host })
 }

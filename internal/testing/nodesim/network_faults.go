@@ -40,7 +40,7 @@ func (s *simulation) changeLinks(current *step, description string, change func(
 	})
 	s.holdFault(current, fmt.Sprintf("%s: %s %s %s", description, targets, direction, peerNames), nil)
 	var disconnected []route
-	hosts := s.cluster.listHosts()
+	hosts := append(s.cluster.machines.listHosts(), s.cluster.clientHost)
 	for _, from := range hosts {
 		for _, to := range hosts {
 			if isChanged(from, to) && !isWithinBounds(s.cluster.network.GetLink(from, to)) {

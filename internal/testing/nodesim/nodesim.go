@@ -29,11 +29,11 @@ var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 // maxPrintedViolations applies to each check.
 const maxPrintedViolations = 3
 
-// Options selects a run and its outputs. Only Seed and Failover affect what happens.
+// Options selects a run and its outputs. Only Seed and Plan affect what happens.
 type Options struct {
 	Seed uint64
-	// Failover, if set, replaces the drawn plan with one of ListFailovers.
-	Failover string
+	// Plan, if set, replaces the drawn plan with one of ListFailovers or ListFixedPlans.
+	Plan string
 	// Output receives the plan, the events, the violations, and last the hash of the trace.
 	Output io.Writer
 	// Log receives the events and the logs of all nodes and clients.
@@ -72,8 +72,10 @@ func Run(options Options) (violationCount int, err error) {
 	time.Sleep(time.Until(startTime))
 	s := &simulation{Options: options, plan: drawPlan(options.Seed), trace: sha256.New()}
 	runFaults := s.runSteps
-	if options.Failover != "" {
-		if s.plan, err = newFailoverPlan(options.Failover, options.Seed); err != nil {
+	if fixedPlans[options.Plan] != nil {
+		s.plan, runFaults = newFixedPlan(options.Plan, options.Seed), s.runFixedPlan
+	} else if options.Plan != "" {
+		if s.plan, err = newFailoverPlan(options.Plan, options.Seed); err != nil {
 			return 0, err
 		}
 		runFaults = s.runFailover

@@ -23,7 +23,7 @@ func TestFailoversStayWithinTheirLimits(t *testing.T) {
 		for seed := range *failoverSeedCount {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
-				result, err := Worker{Path: worker.Path, Failover: name}.RunSeed(t.Context(), seed, "")
+				result, err := Worker{Path: worker.Path, Plan: name}.RunSeed(t.Context(), seed, "")
 				require.NoError(t, err)
 				require.Empty(t, result.FailedChecks, result.Output)
 				cost := regexp.MustCompile(`(?m)^cost of .*`).FindString(result.Output)

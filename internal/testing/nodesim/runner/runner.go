@@ -34,8 +34,8 @@ type Worker struct {
 	Path string
 	// Environment holds further variables for each run.
 	Environment []string
-	// Failover is that of nodesim.Options.
-	Failover string
+	// Plan is that of nodesim.Options.
+	Plan string
 }
 
 // Build compiles a worker to the absolute path. replacements is that of overlay.Build.
@@ -68,7 +68,7 @@ func (w Worker) RunSeed(ctx context.Context, seed uint64, logPath string) (Resul
 	defer os.RemoveAll(directory)
 	runContext, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
-	command := exec.CommandContext(runContext, w.Path, "-seed", fmt.Sprint(seed), "-log", logPath, "-failover", w.Failover)
+	command := exec.CommandContext(runContext, w.Path, "-seed", fmt.Sprint(seed), "-log", logPath, "-plan", w.Plan)
 	// Nothing is inherited, so that no setting of the machine changes a run.
 	command.Dir, command.Env = directory, append([]string{"GOMAXPROCS=1", "GOGC=200", "TZ=UTC"}, w.Environment...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) } // It prints the goroutines' stacks.

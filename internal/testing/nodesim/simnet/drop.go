@@ -4,11 +4,11 @@ import "net"
 
 // DropConnections makes each present connection of the host for which isDropped returns true lose all further
 // segments in both directions, as a firewall does that has forgotten it. It returns their number. New connections work.
-func (h *Host) DropConnections(isDropped func(peer *Host) bool) (count int) {
+func (h *Host) DropConnections(isDropped func(peer *Host, isDialed bool) bool) (count int) {
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
 	for _, socket := range h.conns {
-		if socket.peer.host != h && !socket.isDropped && isDropped(socket.peer.host) {
+		if socket.peer.host != h && !socket.isDropped && isDropped(socket.peer.host, socket.port >= firstEphemeralPort) {
 			socket.isDropped, socket.peer.isDropped = true, true
 			count++
 		}

@@ -11,7 +11,7 @@ import (
 func TestDroppedConnectionStaysSilentWhileDialsSucceed(t *testing.T) {
 	runWithConnection(t, func(t *testing.T, f *fixture) {
 		writeText(t, f.dialed, "before")
-		require.Equal(t, 1, f.server.DropConnections(func(peer *Host) bool { return peer == f.client }))
+		require.Equal(t, 1, f.server.DropConnections(func(peer *Host, _ bool) bool { return peer == f.client }))
 		writeText(t, f.dialed, "after")
 		require.NoError(t, f.dialed.Close())
 		text, err := readFor(t, f.accepted, time.Minute)

@@ -21,6 +21,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed")
 	seedCount = flag.Uint64("seed-count", 1, "the number of seeds")
+	plan      = flag.String("plan", "", "the failover or fixed plan to run instead of the seeds' plans")
 	isReplay  = flag.Bool("replay", false, "run only the first seed, and print all its output")
 	logPath   = flag.String("log", "", "with -replay, the file for the logs of all nodes")
 )
@@ -53,7 +54,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	if *isReplay {
+	if worker.Plan = *plan; *isReplay {
 		return replaySeed(ctx, worker)
 	}
 	return runSeeds(ctx, worker)

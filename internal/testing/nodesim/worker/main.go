@@ -26,11 +26,11 @@ func createFile(path string) *os.File {
 
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed")
-	failover := flag.String("failover", "", "the failover to run instead of the seed's plan")
+	plan := flag.String("plan", "", "the failover or fixed plan to run instead of the seed's plan")
 	logPath := flag.String("log", "", "the file for the logs of all nodes")
 	profilePath := flag.String("cpu-profile", "", "the file for a CPU profile")
 	flag.Parse()
-	options := nodesim.Options{Seed: *seed, Failover: *failover, Output: os.Stdout, Log: io.Discard}
+	options := nodesim.Options{Seed: *seed, Plan: *plan, Output: os.Stdout, Log: io.Discard}
 	if *logPath != "" {
 		options.Log = createFile(*logPath)
 	}
