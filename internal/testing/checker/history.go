@@ -240,7 +240,7 @@ type Opening struct {
 	PlaintextAt Instant
 	// Live marks the SDK's stream of opened rounds. Other openings are repeated later, at Node.
 	Live bool
-	// IsSeparate marks the SDK's opening of a round that its stream held behind an earlier one.
+	// IsSeparate marks the SDK's opening of a round that its stream held behind an earlier one. It has no Node.
 	IsSeparate bool
 	Node       string
 	Bids       []OpenedBid

@@ -56,8 +56,9 @@ type machine struct {
 	// slowDiskCount counts the faults that take the syncs beyond maxTimelySyncDelay.
 	slowDiskCount int
 	// absences lists when a keyper could not attest, or attested what it has lost since.
-	absences        []checker.Outage
-	damagedSegments []string
+	absences         []checker.Outage
+	lacksClocksUntil time.Time
+	damagedSegments  []string
 	// lie is nil while a keyper answers correctly.
 	lie *lie
 	// readFaultCount counts the faults that have made blocks unreadable.

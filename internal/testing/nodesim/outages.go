@@ -47,7 +47,7 @@ func (s *simulation) updateOutages() {
 	})
 	log.registryAbsences = scenario.UpdateOutages(log.registryAbsences, isRegistryIncomplete, checker.Outage{Start: now})
 	for _, keyper := range keypers.listMembers() {
-		isAbsent := !keyper.isUsable() || !s.hasConnectedQuorums(keyper.host, usable, keypers, registry)
+		isAbsent := !keyper.isUsable() || time.Now().Before(keyper.lacksClocksUntil) || !s.hasConnectedQuorums(keyper.host, usable, keypers, registry)
 		keyper.absences = scenario.UpdateOutages(keyper.absences, isAbsent, checker.Outage{Start: now})
 	}
 	hasFullDisk := func(member *machine) bool { return member.hasFullDisk }

@@ -3,6 +3,7 @@ package nodesim
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,6 +18,8 @@ import (
 type recoveryLog struct {
 	// loss is set from when no majority has its data until a majority has it again. It is the template of the next recovery.
 	loss *checker.Recovery
+	// interruptedLosses holds the earlier states of loss, from which gateways may have recovered by themselves before any poll.
+	interruptedLosses []checker.Recovery
 	// restartedWithoutDataAt is the StartedAt of the last loss.
 	restartedWithoutDataAt checker.Instant
 	// runningCommandCount counts the calls of "admin recover" that have not returned.
@@ -32,10 +35,12 @@ func (g *group) recordLoss() {
 		return
 	}
 	if g.loss == nil {
-		g.loss = new(checker.Recovery)
+		g.loss, g.interruptedLosses = new(checker.Recovery), nil
 	} else if g.runningCommandCount > 0 && g.loss.StartedAt != 0 {
 		// This loss interrupts a recovery, whose group may have answered clients before any poll has seen its generation.
 		g.recoveries = append(g.recoveries, *g.loss)
+	} else if g.loss.StartedAt != 0 {
+		g.interruptedLosses = append(g.interruptedLosses, *g.loss)
 	}
 	g.loss.LostAt, g.loss.StartedAt = checker.Now(), 0
 	for _, member := range g.listMembers() {
@@ -61,7 +66,13 @@ func (s *simulation) pollGeneration(ctx context.Context, leader *machine) {
 		s.reportViolation("unnecessary_recovery", "the %s have a new generation, although a majority had its data", leader.group.name)
 	default:
 		s.printEvent("  the %s have generation %d", leader.group.name, generation)
-		recovery := *log.loss
+		// A generation's number is the Unix time of its claim in milliseconds.
+		recovery, claimedAt := *log.loss, checker.Instant(time.Duration(generation)*time.Millisecond)
+		for _, interrupted := range log.interruptedLosses {
+			if interrupted.StartedAt <= claimedAt && claimedAt <= log.loss.LostAt {
+				recovery.LostAt, recovery.StartedAt = interrupted.LostAt, interrupted.StartedAt
+			}
+		}
 		recovery.LeaderAt, recovery.LostNames = checker.Now(), slices.Clone(recovery.LostNames)
 		log.recoveries = append(log.recoveries, recovery)
 	}

@@ -24,6 +24,6 @@ func (r *recorder) openHeldRound(ctx context.Context, round network.Round) {
 	defer cancel()
 	// After a failure, the checker judges the round by its time on the stream.
 	if opened, err := r.exchange.OpenRound(ctx, round); err == nil {
-		r.recordOpening(checker.Opening{Node: "the SDK", Release: opened.Release, ReceivedAt: checker.Now(), IsSeparate: true}, opened)()
+		r.recordOpening(checker.Opening{Release: opened.Release, ReceivedAt: checker.Now(), IsSeparate: true}, opened)()
 	}
 }
