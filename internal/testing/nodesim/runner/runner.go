@@ -70,7 +70,8 @@ func (w Worker) RunSeed(ctx context.Context, seed uint64, logPath string) (Resul
 	defer cancel()
 	command := exec.CommandContext(runContext, w.Path, "-seed", fmt.Sprint(seed), "-log", logPath, "-plan", w.Plan)
 	// Nothing is inherited, so that no setting of the machine changes a run.
-	command.Dir, command.Env = directory, append([]string{"GOMAXPROCS=1", "GOGC=200", "TZ=UTC"}, w.Environment...)
+	// With AVX-512, the choice of the pairing kernel depends on the CPU's vendor, and changes the trace.
+	command.Dir, command.Env = directory, append([]string{"GOMAXPROCS=1", "GOGC=200", "TZ=UTC", "GODEBUG=cpu.avx512f=off"}, w.Environment...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) } // It prints the goroutines' stacks.
 	output, err := command.CombinedOutput()
 	if ctx.Err() != nil {
