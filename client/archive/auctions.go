@@ -27,6 +27,8 @@ const (
 	// So a list that is this recent when a round has opened has every auction that opens at it, unless an outage has delayed the command.
 	// That auction is archived with a later round, in an irregular file. Until then the manifests have an UndecidedRound.
 	maxListAge = 5 * time.Second
+	// listWarningDelay outlasts a gateway's timeouts, so that the warning has its error.
+	listWarningDelay = 15 * time.Second
 	// openingConcurrency auctions of one round are opened at once.
 	openingConcurrency = 4
 )
@@ -85,6 +87,8 @@ type auctionTracker struct {
 	// resumed is the stored cursor. cursor caches the result of getCursor.
 	resumed auctionCursor
 	cursor  *auctionCursor
+	// onRetry is the writer's option OnAuctionRetry.
+	onRetry func(error)
 }
 
 func newAuctionTracker(ctx context.Context, a *Archive, connection auctionSource) (*auctionTracker, error) {
@@ -100,10 +104,25 @@ func newAuctionTracker(ctx context.Context, a *Archive, connection auctionSource
 	return t, nil
 }
 
+// fetchUndecided is the first call of each list, and so reports an outage of the auction log.
+func (t *auctionTracker) fetchUndecided(ctx context.Context) (bool, error) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, listWarningDelay)
+		isUndecided, err := t.connection.HasUndecidedAuctions(attemptContext)
+		hasTimedOut := attemptContext.Err() != nil && ctx.Err() == nil
+		if cancel(); err == nil || !hasTimedOut {
+			return isUndecided, err
+		}
+		if t.onRetry != nil {
+			t.onRetry(err)
+		}
+	}
+}
+
 // refreshList takes the next round to archive. An undecided command does not stop the rounds, because it may stay so for good.
 func (t *auctionTracker) refreshList(ctx context.Context, round network.Round) error {
 	listedAt := time.Now()
-	if isUndecided, err := t.connection.HasUndecidedAuctions(ctx); err != nil {
+	if isUndecided, err := t.fetchUndecided(ctx); err != nil {
 		return err
 	} else if !isUndecided {
 		t.undecidedRound = 0

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -139,6 +141,32 @@ func (a fixedAuctions) HasUndecidedAuctions(context.Context) (bool, error) { ret
 
 func (fixedAuctions) ListAuctionsAfter(context.Context, uint64, bool) ([]client.ListedAuction, error) {
 	return nil, nil
+}
+
+// unavailableAuctions answers no call before availableAt.
+type unavailableAuctions struct {
+	fixedAuctions
+	availableAt time.Time
+}
+
+func (a unavailableAuctions) HasUndecidedAuctions(ctx context.Context) (bool, error) {
+	select {
+	case <-time.After(time.Until(a.availableAt)):
+		return false, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func TestOutageOfTheAuctionListIsReportedAndOutlasted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		warningCount := 0
+		tracker := &auctionTracker{
+			connection: unavailableAuctions{availableAt: time.Now().Add(5 * listWarningDelay / 2)}, onRetry: func(error) { warningCount++ },
+		}
+		require.Empty(t, requireValue(tracker.takeEnded(t.Context(), startRound)))
+		require.Equal(t, 2, warningCount)
+	})
 }
 
 func TestReadersReportTheRoundsOfAnUndecidedAuctionCommandUntilItIsDecided(t *testing.T) {

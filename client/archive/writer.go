@@ -50,6 +50,8 @@ type WriterOptions struct {
 	// OnRetry is called, maybe concurrently, when the store has failed.
 	OnStored func(File)
 	OnRetry  func(error)
+	// OnAuctionRetry is called while no gateway can list the auctions, without which no round is archived.
+	OnAuctionRetry func(error)
 	// OnUnreadable is called, maybe concurrently, for an earlier file that is missing or damaged. The writer continues.
 	OnUnreadable func(error)
 
@@ -220,6 +222,7 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 	if err != nil {
 		return err
 	}
+	auctions.onRetry = w.options.OnAuctionRetry
 	type pendingRound struct {
 		roundEntries
 		byteCount int64

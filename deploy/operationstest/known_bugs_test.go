@@ -88,20 +88,3 @@ func TestKnownBugReleasedRoundOpensInAKeyperOutageAfterRestartsOfBothGroups(t *t
 	d.startNodes(keypers[0])
 	d.requireBid(round, "released", "")
 }
-
-func TestKnownBugArchiverRunsWithTheKeyperMinimumLifted(t *testing.T) {
-	selectKnownBug(t)
-	d, nodes := startDevnet(t, 1, 1)
-	keypers, registries := nodes[network.RoleKeyper], nodes[network.RoleRegistry]
-	round := d.submitBid("released")
-	d.runCommand("round export %d --output before.jsonl --key exchange.key %s", round, networkFlags)
-	stopNodes(slices.Concat(keypers[:3], registries)...)
-	d.startNodes(registries...)
-	devnettest.SetKeyperMinimum(t, d.supervisor, "lift")
-	d.runCommand("round export %d --output after.jsonl --key exchange.key %s", round, networkFlags)
-
-	archive := fmt.Sprintf("archive run --store file://%s --from %d --count 1 --key exchange.key", d.join("archive"), round)
-	expectError(t, "the archiver needs a threshold of the keypers to list the auctions", d.tryStalledCommand("", "%s", archive))
-	d.startNodes(keypers[:3]...)
-	d.runCommand("%s --network network.json", archive)
-}

@@ -116,6 +116,11 @@ func (r *archiveRun) run() error {
 	}
 	warnings := rate.Sometimes{Interval: outageNoteInterval}
 	r.options.OnRetry = func(err error) { warnings.Do(func() { printNote(r.command, "warning: retrying the store: %v", err) }) }
+	r.options.OnAuctionRetry = func(err error) {
+		warnings.Do(func() {
+			printNote(r.command, `warning: waiting for the list of auctions; see "tuvalo status": %v`, err)
+		})
+	}
 	r.options.OnUnreadable = func(err error) {
 		printNote(r.command, "warning: %v; if that persists, restore the file, because every query of its rounds fails until then", err)
 	}

@@ -25,6 +25,7 @@ import (
 //     They know the latest roster, so they count as holders under no earlier one any more.
 //
 // The second keeps bids going through rolling restarts and roster changes while fewer keypers are up.
+// With the keyper minimum lifted it answers from its own copy, which makes it no source for another node.
 
 // HolderTimeout bounds the time in which a node collects the holders of a record. A starting node copies its peers
 // only after it, because until then they may lack a record for which its previous process counts.
@@ -78,7 +79,7 @@ func (h *holder) fillStatus(status *tuvalov1.NodeStatus) {
 	failure := h.failure.Load()
 	if h.coverage.Load() == nil && (failure == nil || errors.Is(*failure, errJustStarted)) {
 		status.Problems = append(status.Problems, "the node has not read the auction log since its start")
-	} else if failure != nil && h.log.GetIndex() > 0 {
+	} else if failure != nil && h.log.GetIndex() > 0 && !h.log.follower.IsMinimumLifted() {
 		status.Warnings = append(status.Warnings, "the node confirms no bid for an auction until more keypers or registry nodes are up: "+(*failure).Error())
 	}
 }
@@ -181,7 +182,7 @@ func (h *holder) encodeHead() *peerpb.AuctionReadIndex {
 func (h *holder) serveReadIndex(context.Context, network.Identity, []byte) ([]byte, error) {
 	covered := h.coverage.Load()
 	head := h.encodeHead()
-	if covered != nil && covered.rosterVersion == head.GetRosterVersion() {
+	if covered != nil && covered.rosterVersion == head.GetRosterVersion() || h.log.follower.IsMinimumLifted() {
 		return proto.Marshal(head)
 	}
 	err := fmt.Errorf("the node has not caught up with the auction log for roster version %d", head.GetRosterVersion())

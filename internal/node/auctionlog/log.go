@@ -33,6 +33,7 @@ type Follower interface {
 	GetOldestRosterVersion() uint64
 	GetTrigger() (trigger.Trigger, time.Time)
 	IsAuthoritative() bool
+	IsMinimumLifted() bool
 	ListPeers(roles ...network.Role) []network.Identity
 	Subscribe() <-chan struct{}
 }

@@ -123,6 +123,7 @@ func (n *testNode) GetNewestCommittee() *network.Roster            { return n.so
 func (n *testNode) GetOldestRosterVersion() uint64                 { return 0 }
 func (n *testNode) GetTrigger() (trigger.Trigger, time.Time)       { return n.trigger, time.Time{} }
 func (n *testNode) IsAuthoritative() bool                          { return true }
+func (n *testNode) IsMinimumLifted() bool                          { return false }
 func (n *testNode) OnStatus(func(*tuvalov1.NodeStatus))            {}
 func (n *testNode) Subscribe() <-chan struct{}                     { return nil }
 

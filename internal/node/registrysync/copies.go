@@ -19,6 +19,9 @@ type CopyCall = transport.CallFunc[*peerpb.ScheduleCopyResponse]
 // SetLiftSource makes a registry node report whether its operator has lifted the keyper minimum. It may be called only during setup.
 func (f *Follower) SetLiftSource(isLifted func() bool) { f.isMinimumLifted = isLifted }
 
+// IsMinimumLifted reports whether this registry node's operator has decided to trust its disk without the keypers.
+func (f *Follower) IsMinimumLifted() bool { return f.isMinimumLifted() }
+
 // NewCopyCall returns a call that succeeds once its peer holds everything up to head, a result of GetHead, and proposal,
 // which may be nil. A keyper or gateway has then synced them. A registry node has them in memory, and syncs the proposal
 // until it is current, because no keyper has that one. The peer may be this node.
