@@ -15,15 +15,15 @@ import (
 // checkAnchors checks that an anchored round has exactly one bid set, fixed before its trigger time (promise 7).
 func (c *checker) checkAnchors() {
 	sets := map[network.Round]proof.BidSet{}
-	// servedAt holds the last time that a round's anchor was returned.
-	servedAt := map[network.Round]Instant{}
+	// servedAt holds the times at which a round's anchor was returned.
+	servedAt := map[network.Round][]Instant{}
 	answers := c.listAnchorAnswers()
 	for _, answer := range answers {
 		round, anchor := answer.round, answer.anchor
 		if anchor == nil {
 			continue
 		}
-		servedAt[round] = max(servedAt[round], answer.seenAt)
+		servedAt[round] = append(servedAt[round], answer.seenAt)
 		if anchor.Round != round || !c.verifyAnchor(anchor) {
 			c.report("invalid_anchor", "round %d: %s returned an anchor without enough valid signatures for that round", round, answer.source)
 		} else if first, seen := sets[round]; seen && first != anchor.BidSet {
@@ -34,7 +34,7 @@ func (c *checker) checkAnchors() {
 	}
 	for _, proof := range c.Proofs {
 		round := proof.Release.Round
-		if _, isAnchored := sets[round]; isAnchored && proof.Final && proof.Anchor == nil && !c.mayHaveChanged(round, servedAt[round], proof.ReceivedAt) {
+		if _, isAnchored := sets[round]; isAnchored && proof.Final && proof.Anchor == nil && !c.mayHaveChanged(round, slices.Max(servedAt[round]), proof.ReceivedAt) {
 			c.report("lost_anchor", "round %d had an anchor, but its final proof at %s has none", round, proof.Node)
 		}
 	}
@@ -42,7 +42,7 @@ func (c *checker) checkAnchors() {
 	c.checkAnchorStatuses(answers)
 }
 
-func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet, servedAt map[network.Round]Instant) {
+func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet, servedAt map[network.Round][]Instant) {
 	isLate := map[bidKey]bool{}
 	for index := range c.Bids {
 		if bid := &c.Bids[index]; bid.SentAt >= c.GetTriggerTime(bid.Round).Add(c.ClockTolerance) {
@@ -51,8 +51,10 @@ func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet, servedA
 	}
 	for round, set := range sets {
 		for _, opening := range c.openings[round] {
-			opened, isExcused := opening.Bids, c.markedOpenings[opening] && c.countRecoveries(servedAt[round]) < c.countRecoveries(opening.getBidsTime())
-			if isExcused {
+			// A recovery can lose the anchored bids, and a later one can restore them from an older backup.
+			opened, generation := opening.Bids, c.countRecoveries(opening.getBidsTime())
+			if c.markedOpenings[opening] && c.countRecoveries(slices.Min(servedAt[round])) < generation &&
+				!slices.ContainsFunc(servedAt[round], func(instant Instant) bool { return c.countRecoveries(instant) == generation }) {
 				continue
 			}
 			if computeBidSet(round, opened) != set {

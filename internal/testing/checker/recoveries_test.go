@@ -136,6 +136,12 @@ func TestEachRecoveryRuleFindsItsMutation(t *testing.T) {
 			h.Proofs = append(h.Proofs, h.Proofs[0])
 			addAnchor(h, &h.Proofs[4])
 		}},
+		"an anchor that a second recovery restores": {nil, func(h *History) {
+			end := h.Proofs[1].ReceivedAt
+			h.Recoveries = append(h.Recoveries, Recovery{LostAt: end + 1, StartedAt: end + 2, LostNames: []string{"lost"}})
+			addAnchor(h, &h.Proofs[3])
+			h.Proofs[1].Anchor, h.Proofs[1].ReceivedAt = h.Proofs[3].Anchor, end+3
+		}},
 		"a marked round with the anchor of other bids": {[]string{"anchor_mismatch"}, func(h *History) { addAnchor(h, &h.Proofs[2]) }},
 
 		"a mark of every round":                 {[]string{"unnecessary_mark"}, func(h *History) { markRounds(h, 1, 100) }},

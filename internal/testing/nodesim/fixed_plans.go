@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simdisk"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/scenario"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -26,6 +27,9 @@ const (
 // Only in lateBidsPlan do the clients send bids until the cutoff, and is the period shorter than a round trip.
 const lateBidsPlan = "late-bids-over-long-links"
 
+// Only lostDecisionPlan leads to a recovery.
+const lostDecisionPlan = "restore-before-a-decision"
+
 // fixedPlans holds the conditions of the deadlines at their bounds, and the faults of seeds that have failed.
 var fixedPlans = map[string]func(*simulation, *step){
 	"dropped-client-connections": func(s *simulation, current *step) {
@@ -41,6 +45,7 @@ var fixedPlans = map[string]func(*simulation, *step){
 		s.dropShareOfConnections(current, 1, s.cluster.registry.listMembers().listHosts()...)
 	},
 	"dropped-raft-lanes": (*simulation).dropRaftLanes,
+	lostDecisionPlan:     (*simulation).restoreBeforeDecision,
 	"slowest-timely-disks": func(s *simulation, current *step) {
 		s.delaySyncs(current, s.cluster.machines, maxTimelySyncDelay-s.plan.syncDelay)
 	},
@@ -73,6 +78,26 @@ func (s *simulation) dropRaftLanes(*step) {
 	}
 }
 
+// restoreBeforeDecision restores both groups to an instant between the close of a round and its denial. The pause makes the close's offer late.
+func (s *simulation) restoreBeforeDecision(current *step) {
+	genesis, registry := s.cluster.genesis, s.cluster.registry.listMembers()
+	triggerTime := genesis.GetTriggerTime(genesis.GetDueRound(time.Now()) + 2)
+	time.Sleep(time.Until(triggerTime) - fixedPeriod/2)
+	go s.pauseProcesses(&step{targets: registry, duration: 4 * fixedPeriod})
+	// A recovery marks the survivor's last closed rounds, so further closes must follow.
+	time.Sleep(time.Until(triggerTime) + 3*fixedPeriod)
+	targets, snapshots := slices.Concat(registry, s.cluster.markets[0].listMembers()), map[*machine]*simdisk.Disk{}
+	for _, member := range targets {
+		snapshots[member] = member.disk.Clone()
+	}
+	time.Sleep(3 * fixedPeriod)
+	current.duration = minReplacementDuration
+	s.replaceDisks(current, targets, func(member *machine) string {
+		member.disk = snapshots[member]
+		return "restored"
+	})
+}
+
 func (s *simulation) setHighestLatency(current *step) {
 	s.changeAllLinks(current, func(link *simnet.Link) { link.Latency = maxConnectedLatency })
 }
@@ -93,6 +118,7 @@ func newFixedPlan(name string, seed uint64) *plan {
 	}
 	load := scenario.Interval{To: node.Duration{Duration: fixedLoadDuration}}
 	return &plan{
+		steps:   []*step{{action: &action{name: name, mayRecover: name == lostDecisionPlan}}},
 		latency: 5 * time.Millisecond, syncDelay: time.Millisecond,
 		scenario: scenario.Scenario{
 			Duration: load.To, Seed: seed,
