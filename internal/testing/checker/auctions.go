@@ -205,16 +205,16 @@ func (c *checker) checkAuctionEnd(auction *Auction) {
 		const duration = ReleaseDeadline + OpeningDeadline
 		// Only the lock needs a leader.
 		leaderOutages := slices.DeleteFunc(slices.Clone(c.LeaderOutages), func(outage Outage) bool { return outage.Start > lock.AnsweredAt })
-		measureExcess := func(receivedAt Instant, markets ...*History) time.Duration {
-			outages := sortOutages(append(listOpeningOutages(markets...), leaderOutages...))
+		measureExcess := func(receivedAt Instant, outages []Outage) time.Duration {
+			outages = sortOutages(append(outages, leaderOutages...))
 			return receivedAt.Sub(skipOutages(outages, c.GetTriggerTime(lock.OpeningRound), duration).Add(duration)).Round(time.Millisecond)
 		}
-		if excess := measureExcess(auction.Opening.ReceivedAt, c.History); excess > 0 {
+		if excess := measureExcess(auction.Opening.ReceivedAt, listOpeningOutages(c.History)); excess > 0 {
 			c.report("late_auction_opening", "the bids of auction %s, due at round %d, are %s late", auction.Name, lock.OpeningRound, excess)
 		}
 		// The default market's gateways archive the attestations for all markets.
 		first := slices.MinFunc(auction.Keys, func(a, b AuctionKey) int { return cmp.Compare(a.ReceivedAt, b.ReceivedAt) })
-		if excess := measureExcess(first.ReceivedAt, c.History, c.defaultMarket); excess > 0 {
+		if excess := measureExcess(first.ReceivedAt, append(listOpeningOutages(c.History, c.defaultMarket), c.ProofOutages...)); excess > 0 {
 			c.report("late_auction_proof", "the proof of the key of auction %s, due at round %d, is %s late", auction.Name, lock.OpeningRound, excess)
 		}
 	}

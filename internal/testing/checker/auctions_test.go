@@ -75,6 +75,12 @@ func TestEachAuctionCheckFindsItsMutation(t *testing.T) {
 		{"", func(h *History, opened, _ *Auction) {
 			h.GatewayOutages, opened.Keys[0].ReceivedAt = []Outage{{Start: h.GetTriggerTime(61), End: h.GetTriggerTime(80)}}, h.GetTriggerTime(85)
 		}},
+		{"", func(h *History, opened, _ *Auction) {
+			h.ProofOutages, opened.Keys[0].ReceivedAt = []Outage{{Start: h.GetTriggerTime(61), End: h.GetTriggerTime(80)}}, h.GetTriggerTime(85)
+		}},
+		{"late_auction_opening", func(h *History, opened, _ *Auction) {
+			h.ProofOutages, opened.Opening.ReceivedAt = []Outage{{Start: h.GetTriggerTime(61), End: h.GetTriggerTime(80)}}, h.GetTriggerTime(67)
+		}},
 		{"lost_auction_bid", func(_ *History, opened, _ *Auction) {
 			opened.Opening = &AuctionOpening{MarkedRounds: []network.Round{50}}
 		}},

@@ -69,6 +69,8 @@ type History struct {
 	GatewayOutages []Outage
 	// LeaderOutages lists when the registry had no leader, which suspends only the deadline of an auction.
 	LeaderOutages []Outage
+	// ProofOutages lists when the keypers' attestations could not reach the gateways, which suspends only the deadline of an auction's proof.
+	ProofOutages []Outage
 	// ScheduleOutages lists when the registry had no leader or reached too few keypers to extend the schedule.
 	ScheduleOutages []Outage
 	// RegistryAbsences lists when any registry node was not up and connected, which delays the decision about an anchor.

@@ -86,7 +86,7 @@ func Run(options Options) (violationCount int, err error) {
 	if s.cluster, err = newCluster(s.plan, s.trace, s.Log, s.handleExit); err != nil {
 		return 0, err
 	}
-	s.outages = outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}}
+	s.outages = outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}, proofs: map[string][]checker.Outage{}}
 	s.delayedUntil, s.routeDelayed, s.cluster.network.OnSegment = map[route]time.Time{}, make(chan struct{}, 1), s.recordSegment
 	s.chain = network.NewChain(s.cluster.genesis)
 	s.cluster.machines.start()
@@ -124,7 +124,7 @@ func (s *simulation) completeHistory(history *checker.History) {
 	gateways := s.cluster.findMarket(history.Market)
 	history.Outages, history.GatewayOutages, history.FullDisks = s.outages.network, s.outages.gateways[gateways.name], s.outages.fullDisks[gateways.name]
 	history.LeaderOutages, history.Bids = s.outages.leader, append(history.Bids, gateways.operatorBids...)
-	history.Recoveries, history.Gateways = gateways.listRecoveries(), nil
+	history.Recoveries, history.Gateways, history.ProofOutages = gateways.listRecoveries(), nil, s.outages.proofs[gateways.name]
 	history.NonVoters, history.ScheduleOutages, history.RegistryAbsences = nil, s.outages.schedule, s.outages.registryAbsences
 	history.RegistryLostAt, history.KeyperAbsences = s.cluster.registry.restartedWithoutDataAt, map[network.Identity][]checker.Outage{}
 	for _, member := range s.cluster.machines {

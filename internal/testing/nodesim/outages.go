@@ -12,7 +12,7 @@ import (
 // outageLog records when the conditions of promises 3 and 8 did not hold. The maps are keyed by the group's name.
 type outageLog struct {
 	network, leader, schedule, registryAbsences []checker.Outage
-	gateways, fullDisks                         map[string][]checker.Outage
+	gateways, fullDisks, proofs                 map[string][]checker.Outage
 	// lastScheduledRound is the highest that any keyper has reported.
 	lastScheduledRound network.Round
 }
@@ -56,6 +56,9 @@ func (s *simulation) updateOutages() {
 		candidates := usable.filter(func(member *machine) bool { return member.group != gateways || member.hasTimelyDisk() })
 		name, lacksMajority := gateways.name, lacksWitnesses || !s.hasConnectedQuorums(clients, candidates, registry, gateways)
 		log.gateways[name] = update("outage of the "+name, log.gateways[name], lacksMajority, checker.Outage{Start: now})
+		// The registry relays releases and closes, but no attestations.
+		lacksAttestations := !s.hasConnectedQuorums(clients, usable, keypers, s.cluster.markets[0], gateways)
+		log.proofs[name] = scenario.UpdateOutages(log.proofs[name], lacksAttestations, checker.Outage{Start: now})
 		lacksSpace := lacksMajority && len(gateways.listMembers().filter(hasFullDisk)) > 0
 		log.fullDisks[name] = update("no space at the "+name, log.fullDisks[name], lacksSpace, checker.Outage{Start: now})
 	}

@@ -100,7 +100,7 @@ for (const scheme of ["http", "https"]) {
   }
 }
 
-test("known bug: the kernel sends the bid of a caller's fetch once its round is due", async (context) => {
+test("limit: the kernel sends the bid of a caller's fetch once its round is due", async (context) => {
   const peer = await startStalledPeer(context, "http");
   const bid = { round: 7, bytes: new Uint8Array(BID_SIZE) };
   const delivery = { isDue: () => false, sentCopyCount: 0, unconfirmedCopyCount: 0 };
@@ -111,7 +111,7 @@ test("known bug: the kernel sends the bid of a caller's fetch once its round is 
   delivery.isDue = () => true;
   await assert.rejects(outcome, { reason: "too_late" });
   const receivedSize = await peer.readUpload();
-  assert.throws(() => assert.ok(receivedSize < BID_SIZE), assert.AssertionError, "the bug is fixed; remove this expectation");
+  assert.throws(() => assert.ok(receivedSize < BID_SIZE), assert.AssertionError, "the limit is gone; remove this expectation");
 });
 
 test("the kernel does not send a bid once its process has exited", async (context) => {
@@ -131,7 +131,7 @@ test("the kernel does not send a bid once its process has exited", async (contex
   assert.ok((await peer.readUpload()) < BID_SIZE, "the kernel has sent the bid");
 });
 
-test("known bug: the kernel sends the bid of a worker thread that was terminated", async (context) => {
+test("limit: the kernel sends the bid of a worker thread that was terminated", async (context) => {
   const peer = await startStalledPeer(context, "http");
   const resolvePath = (path) => JSON.stringify(import.meta.resolve(path));
   const script = `
@@ -147,5 +147,5 @@ test("known bug: the kernel sends the bid of a worker thread that was terminated
   await Promise.all([once(worker, "message"), peer.uploadStarted]);
   await worker.terminate();
   const receivedSize = await peer.readUpload();
-  assert.throws(() => assert.ok(receivedSize < BID_SIZE), assert.AssertionError, "the bug is fixed; remove this expectation");
+  assert.throws(() => assert.ok(receivedSize < BID_SIZE), assert.AssertionError, "the limit is gone; remove this expectation");
 });

@@ -69,9 +69,9 @@ test("a bid that was written to a silent connection is not repeated after its ro
   assert.equal(delivery.unconfirmedCopyCount, 1, "Client.submit must ask the closed round");
 });
 
-test("known bug: a caller's fetch sends a due bid if its thread is blocked from before the abort until the trigger time", async (context) => {
+test("limit: a caller's fetch sends a due bid if its thread is blocked from before the abort until the trigger time", async (context) => {
   // No timer runs between the last check, at which the round is far from due, and the dial, at which it is due.
   context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
   const { receivedSize } = await submitDuringDial(context, (input, init) => fetch(input, init));
-  assert.throws(() => assert.equal(receivedSize, 0), assert.AssertionError, "the bug is fixed; remove this expectation");
+  assert.throws(() => assert.equal(receivedSize, 0), assert.AssertionError, "the limit is gone; remove this expectation");
 });
