@@ -223,6 +223,24 @@ func TestThreeRegistryNodesResumeOnceTheyHaveReadTheKeypers(t *testing.T) {
 	}
 }
 
+func TestThreeRegistryNodesResumeWhileOneOfThemIsBeingReplaced(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 5, 4, hourRounds)
+	running, absent, added := c.registries[:3], c.registries[3:], c.addNodes(network.RoleRegistry, 1)[0]
+	c.startAll()
+	before := c.waitForSecondEpoch()
+	c.waitUntilReady(c.registries...)
+	c.registries = slices.Concat(running[:2], absent, []*testNode{added})
+	c.changeRoster(running[0], c.keypers, c.registries)
+	c.waitUntilReady(slices.Concat(running[:2], absent)...)
+
+	stopNodes(slices.Concat(running, absent)...)
+	startNodes(slices.Concat(running, []*testNode{added})...)
+	c.registries = slices.Concat(running[:2], []*testNode{added})
+	c.waitUntilReady(c.registries...)
+	c.waitForServedAssignment(c.gateways[0], c.requestEpochAfter(before).Assignment.FirstRound)
+}
+
 func TestEachLeaderOfTheRegistryRecordsItsTermAtTheKeypers(t *testing.T) {
 	t.Parallel()
 	c := newFixture(t, 1, 4, hourRounds)
