@@ -21,5 +21,5 @@ Every running node has the same disk in both. So no rule takes bids in A without
 
 **Cost.** One confirmation for each market after a registry node's start, if it has not read the keypers by the leader's next report. The leader needs up to a second to hear the token.
 
-**Tests.** `recoverytest.TestGatewaysRestartInTurnInAKeyperOutageAfterARestartOfTheRegistry` hung before. `TestPausedLeaderDoesNotVouchForARestoredRegistry` is run B with a paused leader.
+**Tests.** `recoverytest.TestGatewaysRestartInTurnInAKeyperOutageAfterARestartOfTheRegistry` hung before. `TestPausedLeaderDoesNotVouchForARestoredRegistry` is run B with a paused leader. It gets a receipt if a gateway vouches without the read index and without leading.
 `operationstest.TestKnownBugReleasedRoundOpensInAKeyperOutageAfterRestartsOfBothGroups` is run A, and stays an expected failure.

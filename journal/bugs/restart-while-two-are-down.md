@@ -79,4 +79,5 @@ The rule needs format 6, because an absent leader of the fifth version records n
 
 **Cost.** The removal of a replaced or lost registry node waits for 22 keypers, as its roster change did. Three nodes still wait if they stop between that record and the removal's arrival, or if both absent nodes are being replaced.
 
-**Tests.** `TestGroupWithAnOptionalWitnessResumesWhileARunningVoterIsBeingReplaced` was the expected failure. `TestOnlyTheRemovalOfAVoterWaitsForAnOptionalWitness` is new.
+**Tests.** `TestGroupWithAnOptionalWitnessResumesWhileARunningVoterIsBeingReplaced` was the expected failure. `TestOnlyTheRemovalOfAVoterWaitsForAnOptionalWitness` is new, as is
+`registry.TestThreeRegistryNodesResumeWhileOneOfThemIsBeingReplaced`, which hangs without the rule.
