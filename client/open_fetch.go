@@ -48,7 +48,9 @@ type bidRange struct {
 // fetcher fills an opening's table with the sealed bids that the gateways report.
 type fetcher struct {
 	opening *opening
-	job     job
+	// denyingWorkers have refused an index since the opening has its bid set.
+	denyingWorkers []int
+	job            job
 	// gateways are the workers of job.
 	gateways []*endpoint
 	// bidCount and byteCount are the largest size that a gateway has reported.
@@ -182,8 +184,24 @@ func (f *fetcher) handleError(worker int, err error) error {
 	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeOutOfRange:
 		if isRefusal(err) {
-			err = markInvalid(err)
+			if err = markInvalid(err); f.isBidSetDenied(worker) {
+				f.gateways[worker].markFailed()
+				return restartError{fmt.Errorf("%s: %w", f.gateways[worker].member.Name, err)}
+			}
 		}
 	}
 	return f.opening.handleGatewayError(f.gateways[worker], err)
+}
+
+// isBidSetDenied records that worker has denied an index, and reports whether a signer of the opening's bid set or a majority has.
+// The watches end with that set, so only another opening sees that a discard or a recovery has replaced it.
+func (f *fetcher) isBidSetDenied(worker int) bool {
+	if f.opening.bidSet == nil {
+		return false
+	}
+	if !slices.Contains(f.denyingWorkers, worker) {
+		f.denyingWorkers = append(f.denyingWorkers, worker)
+	}
+	_, hasSigned := f.opening.signers.Load(f.gateways[worker])
+	return hasSigned || 2*len(f.denyingWorkers) > len(f.gateways)
 }

@@ -82,6 +82,16 @@ func (g *Group) ListRecoverySources() []network.Identity {
 	return g.access.OmitExcluded(g.access.GetAccess().RecoverySources)
 }
 
+// ListConnectedRemovedMembers is ListRecoverySources for a group that may have a leader. It omits those that do not run.
+func (g *Group) ListConnectedRemovedMembers() (members []network.Identity) {
+	for _, removed := range g.listRemovedMembers() {
+		if g.config.Mesh.IsConnected(removed.Identity) {
+			members = append(members, removed.Identity)
+		}
+	}
+	return g.access.OmitExcluded(members)
+}
+
 // CheckMember fails unless from may read the group's data: it may take part in the group, or it is a recovery candidate after a loss.
 func (g *Group) CheckMember(from network.Identity) error {
 	if !g.access.MayRead(from) {

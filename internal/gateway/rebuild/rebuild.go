@@ -57,7 +57,7 @@ func (r *Rebuilder) FillStatus(status *tuvalov1.NodeStatus) {
 	// Only a recovery asks the removed gateways, which may have these rounds.
 	if lost := r.History.GetLostRounds(); len(lost) > 0 && len(r.Group.ListRecoverySources()) == 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("no gateway has a whole copy of %s; restore their "+
-			`files, or run "tuvalo admin recover --discard-lost-rounds" at this gateway`, describeSets(lost)))
+			`files, or run "tuvalo admin recover --discard-lost-rounds" at this gateway, which first asks any removed gateway that runs`, describeSets(lost)))
 	}
 }
 
@@ -173,9 +173,11 @@ func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) err
 	if err := r.Log.WaitCurrent(catchUpContext); err != nil {
 		return err
 	}
-	version, wasDamaged := r.Log.GetHistoryVersion(), len(r.Store.GetMissing().Archive) > 0
+	version, wasDamaged := r.Log.GetHistoryVersion(), len(r.Store.GetMissing().Archive) > 0 || len(r.History.GetLostRounds()) > 0
+	r.History.AddExtraSources(r.Group.ListConnectedRemovedMembers())
+	defer r.History.RemoveExtraSources()
 	lost, err := r.History.FindLostOrUnreadable(ctx, ignoreUnreachable)
-	if err != nil || wasDamaged && lost.IsEmpty() { // A salvage may have kept every round.
+	if err != nil || wasDamaged && lost.IsEmpty() { // A salvage or a removed gateway may have kept every round.
 		return err
 	}
 	if lost.IsEmpty() {
@@ -188,7 +190,7 @@ func (r *Rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) err
 // and so does a removed one that may have the set.
 func (r *Rebuilder) DiscardLostSet(ctx context.Context, key network.Round) (isDiscarded bool, err error) {
 	version := r.Log.GetHistoryVersion()
-	if len(r.Group.ListRecoverySources()) > 0 {
+	if len(r.Group.ListConnectedRemovedMembers()) > 0 {
 		return false, nil
 	} else if isLost, err := r.History.IsSetLost(ctx, key); !isLost {
 		return false, err
