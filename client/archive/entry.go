@@ -28,7 +28,7 @@ const (
 	kindAuction entryKind = "auction"
 	// kindCancellation entries have the history of a cancelled auction, whose bids nobody can read.
 	kindCancellation entryKind = "cancellation"
-	// kindLoss entries have the history of an auction whose bids had expired.
+	// kindLoss entries have the history of an auction whose bids had expired, or whose key is lost.
 	kindLoss entryKind = "loss"
 )
 

@@ -18,7 +18,7 @@ type GapReason string
 const (
 	GapIncompleteRounds  GapReason = "incomplete_rounds"
 	GapIncompleteAuction GapReason = "incomplete_auction"
-	// GapLostAuction means that an auction's bids had expired before the archiver reached it.
+	// GapLostAuction means that an auction's bids had expired before the archiver reached it, or that its key is lost.
 	GapLostAuction GapReason = "lost_auction"
 	// GapUndecidedAuction means that an outage had left an auction's command undecided when the last file was written. A later file ends the gap.
 	GapUndecidedAuction GapReason = "undecided_auction"
@@ -54,7 +54,7 @@ func (g Gap) String() string {
 	case GapUndecidedAuction:
 		return "an auction of " + subject + " may be missing until the network has decided its command, and the archiver has stored another file"
 	case GapLostAuction:
-		return "the bids of " + subject + " had expired before they were archived"
+		return "the bids of " + subject + " had expired before they were archived, or its key is lost"
 	}
 	return subject + " may lack acknowledged bids, after a recovery of the gateways"
 }

@@ -157,7 +157,7 @@ func (r *archiveRun) continueArchive(ctx context.Context, service *serviceExchan
 			printNote(r.command, "warning: %d of these auctions may lack acknowledged bids, after a recovery of the gateways", file.IncompleteAuctionCount)
 		}
 		if file.LostAuctionCount > 0 {
-			printNote(r.command, `warning: the bids of %d of these auctions had expired, so they are archived as lost; "archive verify" names them`, file.LostAuctionCount)
+			printNote(r.command, `warning: the bids of %d of these auctions had expired or have lost their key, so they are archived as lost; "archive verify" names them`, file.LostAuctionCount)
 		}
 	}
 	stopRefills := refill.startRefills(ctx)

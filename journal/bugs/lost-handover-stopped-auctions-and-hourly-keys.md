@@ -8,3 +8,6 @@ which gives up only the keys that were not handed over. [The design](lost-auctio
 The record that was waiting for the lost committee gets a certificate of format 2. A client of the fifth version cannot read an auction that has a command or its lock in that one record.
 
 Tests: `operationstest.TestHourlyKeysGoOnDuringAStalledHandoverOfTheAuctionKeys`, `operationstest.TestNewCommitteeGivesUpTheAuctionKeysOfALostOneOnlyWithItsOperatorsApproval`, and `internal/protocol/auction/takeover_test.go`.
+
+With real processes, four keypers were replaced and then killed before the handover. Two of three approvals changed nothing, also after a restart of the registry's leader. After the third, a new auction opened,
+both old ones failed with `auction key lost`, and the archiver recorded the one that fell due as lost. A first attempt stalled the handover with immutable files, which only made those keypers exit.
