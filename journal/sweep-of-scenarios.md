@@ -66,7 +66,7 @@ Each of 124 model-written scripts starts real processes and injects the trigger 
 
 The 30 targets that are new or have moved ran for a minute each with one worker, which gave 6,500 to 670,000 inputs. None failed.
 
-These new parsers, all of local files, have no target that calls them directly: `quorum.parseEntry`, `anchorstore.decodeRecords` and `parseSegment`, `recovery.ParseEntryID`,
+These new parsers, all of local files, had no target that calls them directly, and now have one each: `quorum.parseEntry`, `anchorstore.decodeRecords` and `parseSegment`, `recovery.ParseEntryID`,
 `cli.parseCursor`, and the archive's `decodeEntries`.
 
 ## A fresh clone on 2 cores

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 )
 
 func FuzzParseCommittedTerms(f *testing.F) {
@@ -22,6 +23,19 @@ func FuzzParseCommittedTerms(f *testing.F) {
 			actual, err = ParseCommittedTerms(terms.Encode(generation), membership.Generation{Number: 1, GroupID: 3})
 			require.NoError(t, err)
 			require.Empty(t, actual)
+		}
+	})
+}
+
+func FuzzParseEntryID(f *testing.F) {
+	valid := AppendEntryID(nil, membership.Generation{Number: 1, GroupID: 2}, raftlog.Position{Term: 3, Index: 4})
+	f.Add(valid)
+	f.Add(valid[1:])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		entry, isValid := ParseEntryID(data)
+		require.Equal(t, len(data) >= len(valid), isValid)
+		if isValid {
+			require.Equal(t, data[:len(valid)], AppendEntryID(nil, entry.Generation, entry.Committed))
 		}
 	})
 }
