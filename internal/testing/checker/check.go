@@ -59,6 +59,7 @@ func Check(histories ...*History) (violations []Violation) {
 		if index := slices.IndexFunc(histories, func(other *History) bool { return other.Market == "" }); index >= 0 {
 			c.defaultMarket = histories[index]
 		}
+		c.assignOpeningGenerations()
 		c.collectFirstObservations()
 		checkers = append(checkers, c)
 	}

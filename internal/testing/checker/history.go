@@ -236,8 +236,9 @@ type Delivery struct {
 
 // Opening is one complete opened round at the exchange.
 type Opening struct {
-	Release    network.Release
-	ReceivedAt Instant
+	Release network.Release
+	// SentAt is the start of a call that goes on through failures of the gateways, or 0.
+	SentAt, ReceivedAt Instant
 	// PlaintextAt is when the early call delivered a live opening. ReceivedAt also waits for its release.
 	PlaintextAt Instant
 	// Live marks the SDK's stream of opened rounds. Other openings are repeated later, at Node.
@@ -253,10 +254,12 @@ type Opening struct {
 	Denials      proof.Denials
 	// Root is checked only if it is marked as incomplete.
 	Root *proof.BidRoot
+	// readAt is set if the bids are of an earlier generation than their delivery.
+	readAt Instant
 }
 
 // getBidsTime returns when the client had the bids, which tells their generation. A recovery can come between that and the release.
-func (o *Opening) getBidsTime() Instant { return cmp.Or(o.PlaintextAt, o.ReceivedAt) }
+func (o *Opening) getBidsTime() Instant { return cmp.Or(o.readAt, o.PlaintextAt, o.ReceivedAt) }
 
 // OpenedBid is one bid of an opening.
 type OpenedBid struct {

@@ -22,8 +22,9 @@ func (r *recorder) openHeldRound(ctx context.Context, round network.Round) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
+	sentAt := checker.Now()
 	// After a failure, the checker judges the round by its time on the stream.
 	if opened, err := r.exchange.OpenRound(ctx, round); err == nil {
-		r.recordOpening(checker.Opening{Release: opened.Release, ReceivedAt: checker.Now(), IsSeparate: true}, opened)()
+		r.recordOpening(checker.Opening{Release: opened.Release, SentAt: sentAt, ReceivedAt: checker.Now(), IsSeparate: true}, opened)()
 	}
 }

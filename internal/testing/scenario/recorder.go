@@ -95,8 +95,9 @@ func (r *recorder) openRounds(ctx context.Context) error {
 	// Hashing a large round must not delay the arrival time of the next.
 	var hashing sync.WaitGroup
 	defer hashing.Wait()
+	sentAt := checker.Now()
 	for early, err := range r.exchange.OpenRoundsEarly(ctx, r.history.FirstRound) {
-		opening := checker.Opening{PlaintextAt: checker.Now(), Live: true}
+		opening := checker.Opening{SentAt: sentAt, PlaintextAt: checker.Now(), Live: true}
 		if err == nil {
 			opening.Release, err = early.WaitRelease(ctx)
 		}

@@ -1,0 +1,44 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestOpeningThatSpansARecoveryBelongsToEitherGeneration(t *testing.T) {
+	fixture := networktest.New(t, networktest.Options{Registries: 5})
+	for name, test := range map[string]struct {
+		expected []string
+		mutation func(h *History, held *Opening)
+	}{
+		"the bids of the lost group": {nil, func(*History, *Opening) {}},
+		"the bids of the new group":  {nil, func(h *History, held *Opening) { held.Bids, held.Root = nil, h.Openings[3].Root }},
+		"a call that starts after the recovery": {[]string{"opening_changed"}, func(h *History, held *Opening) {
+			held.SentAt = h.Recoveries[0].StartedAt
+		}},
+		"a round whose cutoff follows the recovery": {[]string{"opening_changed"}, func(h *History, _ *Opening) {
+			h.Recoveries[0].StartedAt = h.GetTriggerTime(2).Add(-h.CutoffMargin - h.ClockTolerance)
+			h.Recoveries[0].LostAt, h.Proofs, h.FollowUps = h.Recoveries[0].StartedAt.Add(-time.Millisecond), h.Proofs[:3], nil
+			h.Bids[2].AnsweredAt = h.Bids[1].AnsweredAt
+		}},
+		"a mark that no recovery precedes": {[]string{"invalid_mark"}, func(h *History, held *Opening) {
+			held.Root = signMarkedRoot(h, gatewayKey, 2, network.Hash{})
+		}},
+		"the bids of neither group": {[]string{"lost_bid"}, func(_ *History, held *Opening) {
+			held.Bids = []OpenedBid{{Trader: network.Identity{9}, Hash: network.Hash{9}}}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := createRecoveryHistory(fixture)
+			held := &h.Openings[1]
+			held.SentAt, held.PlaintextAt, held.ReceivedAt = h.GetTriggerTime(1), h.Recoveries[0].LeaderAt, h.Recoveries[0].LeaderAt
+			test.mutation(h, held)
+			require.Equal(t, test.expected, listChecks(h))
+		})
+	}
+}
