@@ -8,12 +8,12 @@ import (
 )
 
 func TestClientPairingsRunAtThePriorityOfTheirProcess(t *testing.T) {
-	expected, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	expected, err := unix.SchedGetAttr(0, 0)
 	require.NoError(t, err)
 	pool, release := AcquireClientPool()
 	defer release()
-	var actual int
-	require.NoError(t, pool.StartJob(t.Context(), Priority{}, 1, func(int) { actual, err = unix.Getpriority(unix.PRIO_PROCESS, 0) }).Wait())
+	var actual *unix.SchedAttr
+	require.NoError(t, pool.StartJob(t.Context(), Priority{}, 1, func(int) { actual, err = unix.SchedGetAttr(0, 0) }).Wait())
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }

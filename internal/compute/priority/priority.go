@@ -10,6 +10,9 @@ import (
 
 // RunLow runs work on a new thread of low priority and waits for it. Goroutines
 // that work starts have the normal priority.
+//
+// The thread gives way to woken threads, but keeps a full share of its core. It holds one of the runtime's processors and
+// at times its locks, and each garbage collection waits for it, so the whole process would pause while it starved.
 func RunLow(logger *slog.Logger, work func()) {
 	var thread sync.WaitGroup
 	thread.Go(func() {

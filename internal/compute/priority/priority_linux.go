@@ -7,16 +7,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// addedNiceness is what RunLow adds to the niceness of its thread.
-const addedNiceness = 10
+// lowPrioritySlice exceeds the kernel's default time slice of at most 3 ms, so a woken thread of normal priority preempts
+// this one at once. It must stay short, because a preempted thread waits in proportion to it. Linux ignores it before 6.12.
+const lowPrioritySlice = 4 * time.Millisecond
 
+// lowerThreadPriority keeps the thread's niceness, and thus its share of a busy core. With SCHED_BATCH it preempts no thread when it wakes.
 func lowerThreadPriority() error {
-	// On Linux these calls address a thread, and getpriority returns 20 minus the niceness.
-	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
-	if err != nil {
-		return err
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil || attributes.Policy != unix.SCHED_NORMAL && attributes.Policy != unix.SCHED_BATCH {
+		return err // Another policy is the operator's choice.
 	}
-	return unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+addedNiceness)
+	attributes.Policy, attributes.Runtime = unix.SCHED_BATCH, uint64(lowPrioritySlice)
+	return unix.SchedSetAttr(0, attributes, 0)
 }
 
 // SetTimerSlack lets the kernel delay every timer of the process by up to slack.

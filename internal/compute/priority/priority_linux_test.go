@@ -2,31 +2,65 @@ package priority
 
 import (
 	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-func getNiceness(t *testing.T) int {
-	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
-	require.NoError(t, err)
-	return 20 - priority
+func getAttributes(t *testing.T) *unix.SchedAttr {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	assert.NoError(t, err)
+	return attributes
 }
 
 func TestOnlyTheWorkRunsAtLowPriority(t *testing.T) {
-	const maxNiceness = 19
-	normal := getNiceness(t)
+	normal := getAttributes(t)
+	if normal.Policy != unix.SCHED_NORMAL {
+		t.Skipf("the test was started with scheduling policy %d", normal.Policy)
+	}
 	for range 50 {
-		var lowered, nested int
+		var lowered, nested *unix.SchedAttr
 		RunLow(slog.Default(), func() {
-			lowered = getNiceness(t)
-			result := make(chan int)
-			go func() { result <- getNiceness(t) }()
+			lowered = getAttributes(t)
+			result := make(chan *unix.SchedAttr)
+			go func() { result <- getAttributes(t) }()
 			nested = <-result
 		})
-		if after := getNiceness(t); lowered != min(normal+addedNiceness, maxNiceness) || nested != normal || after != normal {
-			t.Fatalf("niceness is %d before, %d in the work, %d in its goroutine and %d afterwards", normal, lowered, nested, after)
-		}
+		require.EqualValues(t, unix.SCHED_BATCH, lowered.Policy)
+		require.Equal(t, normal, nested)
+		require.Equal(t, normal, getAttributes(t))
 	}
+}
+
+// Both threads run on one core, so other load on it does not change the ratio of their CPU times.
+func TestLowPriorityThreadIsNotStarvedByABusyThread(t *testing.T) {
+	const busyTime = 300 * time.Millisecond
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	var allowed, core unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	core.Set(findCore(&allowed, 0))
+	var isDone atomic.Bool
+	var busy sync.WaitGroup
+	var lowTime time.Duration
+	RunLow(slog.Default(), func() {
+		assert.NoError(t, unix.SchedSetaffinity(0, &core))
+		busy.Go(func() {
+			runtime.LockOSThread() // The thread ends with its narrow mask.
+			assert.NoError(t, unix.SchedSetaffinity(0, &core))
+			for end := readThreadTime() + busyTime; !isDone.Load(); {
+				isDone.Store(readThreadTime() >= end)
+			}
+		})
+		for start := readThreadTime(); !isDone.Load(); {
+			lowTime = readThreadTime() - start
+		}
+	})
+	busy.Wait()
+	require.Greater(t, lowTime, busyTime/2, "CPU time of the thread of low priority while the busy thread had %s", busyTime)
 }

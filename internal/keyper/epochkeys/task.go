@@ -95,7 +95,7 @@ func (w *worker) runTask(ctx context.Context, task Task, board *BoardCopy) (err 
 		task = readLedger(w, func(ledger *Ledger) Task { return ledger.RefreshTask(task, current) })
 		var operation Operation
 		if plan := func() { operation, err = board.PlanOperation(task, yield) }; task.IsUrgent {
-			// On busy cores a thread of low priority may wait for seconds, and the keyper has no key share until then.
+			// A thread of low priority gives way to every woken one, and the keyper has no key share until this returns.
 			plan()
 		} else {
 			priority.RunLow(w.config.Log, plan)

@@ -89,7 +89,7 @@ func verifyAll(backend Backend, items []*verification) {
 
 // isReleaseDeferrable reports whether the round is in a backlog and only a member's own copy
 // of its release is missing. Clients read the gateways' copies, so it waits until the node is
-// idle. A low priority would not do: on busy cores, such a thread holds up its whole process.
+// idle. A low priority would not do: such a thread keeps its share of a busy core.
 // A combiner does not wait, because a false claim would hold up its combination.
 func (s *roundState) isReleaseDeferrable() bool {
 	return s.divided && s.key != nil && s.committee.isMember && !s.requestedAll
