@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"runtime"
 	"syscall"
 	"time"
 
@@ -29,11 +30,13 @@ func SetTimerSlack(slack time.Duration) error {
 	return nil
 }
 
-// DetectStarvation runs work inside RunLow, and reports whether its thread has waited for longer than it has run.
-func DetectStarvation(work func()) bool {
+// MeasureSlowdown runs work, and returns its duration divided by its CPU time.
+func MeasureSlowdown(work func()) float64 {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	startedAt, threadTime := time.Now(), readThreadTime()
 	work()
-	return time.Since(startedAt) > 2*(readThreadTime()-threadTime)
+	return float64(time.Since(startedAt)) / float64(max(readThreadTime()-threadTime, 1))
 }
 
 func readThreadTime() time.Duration {

@@ -12,8 +12,8 @@ func SetTimerSlack(time.Duration) error { return nil }
 // MoveToCore does nothing.
 func MoveToCore(_, _ int) {}
 
-// DetectStarvation runs work and returns false.
-func DetectStarvation(work func()) bool {
+// MeasureSlowdown runs work and returns 1.
+func MeasureSlowdown(work func()) float64 {
 	work()
-	return false
+	return 1
 }
