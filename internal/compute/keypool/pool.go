@@ -89,40 +89,10 @@ type Pool struct {
 	mutex     sync.Mutex
 	jobQueued sync.Cond
 	// queue holds the jobs that have tasks left to start, the most urgent first.
-	queue []*Job
-	// replay bounds the tasks up to replayLevel, and live all others.
-	live, replay threadLimit
-	replayLevel  uint64
-}
-
-const (
-	// A live task counts as starved once it has waited for a core as long as it has run.
-	maxLiveSlowdown = 2
-	// The pairings of a backlog last for many seconds. They take only cores that are nearly idle, or they would
-	// delay the bids and releases of live rounds all that time. See journal/bugs/refusals-beside-a-backlog.md.
-	maxReplaySlowdown = 1.2
-	// minClientThreads can open a backlog within promise 8 without any gateway, with the AVX2 kernel.
-	minClientThreads = 3
-)
-
-// threadLimit bounds the threads that run one class of tasks. Each starved task takes a thread out of use, and each other one returns a thread.
-type threadLimit struct {
-	runningCount, count, minCount, maxCount int
-	// maxSlowdown is the highest result of priority.MeasureSlowdown for a task that is not starved.
-	maxSlowdown float64
-}
-
-// runTask runs task without the pool's mutex, which the caller holds.
-func (l *threadLimit) runTask(mutex *sync.Mutex, task func()) {
-	isFixed, change := l.minCount == l.maxCount, 1
-	mutex.Unlock()
-	if isFixed {
-		task()
-	} else if priority.MeasureSlowdown(task) > l.maxSlowdown {
-		change = -1
-	}
-	mutex.Lock()
-	l.count = min(max(l.count+change, l.minCount), l.maxCount)
+	queue        []*Job
+	runningCount int
+	// threadLimit bounds runningCount. It is threadCount unless the threads have a low priority.
+	threadLimit int
 }
 
 // Job is a numbered set of tasks.
@@ -137,11 +107,7 @@ type Job struct {
 
 // New returns a pool of threadCount threads. Its owner calls Run.
 func New(threadCount int) *Pool {
-	p := &Pool{
-		threadCount: threadCount, replayLevel: levelSpare,
-		live:   threadLimit{count: threadCount, minCount: threadCount, maxCount: threadCount, maxSlowdown: maxLiveSlowdown},
-		replay: threadLimit{count: threadCount, minCount: min(minClientThreads, threadCount), maxCount: threadCount, maxSlowdown: maxReplaySlowdown},
-	}
+	p := &Pool{threadCount: threadCount, threadLimit: threadCount}
 	p.stagedKeys = semaphore.NewWeighted(maxStagedKeys)
 	p.jobQueued.L = &p.mutex
 	return p
@@ -171,20 +137,17 @@ func CountClientThreads() int {
 // pool has a thread for each core, each returns to its own between two tasks. See journal/shared-cores.md.
 func (p *Pool) Run(ctx context.Context) {
 	p.runThreads(ctx, func(threadIndex int) {
-		p.runTasks(ctx, func() { priority.MoveToCore(threadIndex, p.threadCount) })
+		p.runTasks(ctx, func(task func()) bool { task(); return false }, func() { priority.MoveToCore(threadIndex, p.threadCount) })
 	})
 }
 
 // RunAtLowPriority is Run for a process whose other work is more urgent. The threads
-// also give way to the woken threads of every other process on their cores. See journal/bugs/starved-pairings.md.
+// also yield to every other process on their cores. See journal/bugs/starved-pairings.md.
 //
-// A preempted thread delays its task, and every garbage collection of the process has to wait for it. So
-// starved live tasks take threads out of use too, down to one. See journal/frequent-rounds.md.
+// A preempted thread delays its task, and every garbage collection of the process has to wait for it. So each task that
+// was starved takes a thread out of use, and each other one returns a thread. See journal/frequent-rounds.md.
 func (p *Pool) RunAtLowPriority(ctx context.Context, logger *slog.Logger) {
-	p.mutex.Lock()
-	p.live.minCount, p.replay.minCount, p.replayLevel = 1, 1, levelReplay
-	p.mutex.Unlock()
-	p.runThreads(ctx, func(int) { priority.RunLow(logger, func() { p.runTasks(ctx, nil) }) })
+	p.runThreads(ctx, func(int) { priority.RunLow(logger, func() { p.runTasks(ctx, priority.DetectStarvation, nil) }) })
 }
 
 func (p *Pool) runThreads(ctx context.Context, runThread func(threadIndex int)) {
@@ -199,29 +162,12 @@ func (p *Pool) runThreads(ctx context.Context, runThread func(threadIndex int)) 
 	threads.Wait()
 }
 
-// getLimit requires the mutex.
-func (p *Pool) getLimit(job *Job) *threadLimit {
-	if job.priority.level <= p.replayLevel {
-		return &p.replay
-	}
-	return &p.live
-}
-
-// countFreeThreads returns the number of threads that may start a task of the most urgent job. It requires the mutex.
-func (p *Pool) countFreeThreads() int {
-	if len(p.queue) == 0 {
-		return 0
-	}
-	limit := p.getLimit(p.queue[0])
-	return limit.count - limit.runningCount
-}
-
 // runTasks calls moveThread, if it is set, only while it holds no task, because that call may block.
-func (p *Pool) runTasks(ctx context.Context, moveThread func()) {
+func (p *Pool) runTasks(ctx context.Context, runTask func(task func()) (isStarved bool), moveThread func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for ctx.Err() == nil {
-		if p.countFreeThreads() <= 0 {
+		if len(p.queue) == 0 || p.runningCount >= p.threadLimit {
 			p.jobQueued.Wait()
 			continue
 		}
@@ -233,16 +179,22 @@ func (p *Pool) runTasks(ctx context.Context, moveThread func()) {
 		if isCancelled {
 			continue
 		}
-		limit := p.getLimit(job)
-		if limit.runningCount++; p.countFreeThreads() > 0 {
+		if p.runningCount++; len(p.queue) > 0 && p.runningCount < p.threadLimit {
 			p.jobQueued.Signal() // The limit may have risen since StartJob woke the other threads.
 		}
-		limit.runTask(&p.mutex, func() { job.runTask(index) })
-		limit.runningCount--
+		p.mutex.Unlock()
+		isStarved := runTask(func() { job.runTask(index) })
+		p.mutex.Lock()
+		if isStarved {
+			p.threadLimit = max(p.threadLimit-1, 1)
+		} else {
+			p.threadLimit = min(p.threadLimit+1, p.threadCount)
+		}
+		p.runningCount--
 		if job.finishedCount++; job.finishedCount == job.taskCount {
 			close(job.done)
 		}
-		if moveThread != nil && p.countFreeThreads() > 0 {
+		if moveThread != nil && len(p.queue) > 0 {
 			p.jobQueued.Signal() // An idle thread takes the next task in the meantime.
 			p.mutex.Unlock()
 			moveThread()
@@ -262,7 +214,7 @@ func (p *Pool) StartJob(ctx context.Context, priority Priority, taskCount int, r
 	defer p.mutex.Unlock()
 	position, _ := slices.BinarySearchFunc(p.queue, job, func(a, b *Job) int { return a.priority.compare(b.priority) })
 	p.queue = slices.Insert(p.queue, position, job)
-	for range min(taskCount, p.countFreeThreads()) {
+	for range min(taskCount, p.threadLimit-p.runningCount) {
 		p.jobQueued.Signal()
 	}
 	return job

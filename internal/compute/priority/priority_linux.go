@@ -1,7 +1,6 @@
 package priority
 
 import (
-	"runtime"
 	"syscall"
 	"time"
 
@@ -30,13 +29,11 @@ func SetTimerSlack(slack time.Duration) error {
 	return nil
 }
 
-// MeasureSlowdown runs work, and returns its duration divided by its CPU time.
-func MeasureSlowdown(work func()) float64 {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+// DetectStarvation runs work inside RunLow, and reports whether its thread has waited for longer than it has run.
+func DetectStarvation(work func()) bool {
 	startedAt, threadTime := time.Now(), readThreadTime()
 	work()
-	return float64(time.Since(startedAt)) / float64(max(readThreadTime()-threadTime, 1))
+	return time.Since(startedAt) > 2*(readThreadTime()-threadTime)
 }
 
 func readThreadTime() time.Duration {

@@ -12,8 +12,8 @@ func SetTimerSlack(time.Duration) error { return nil }
 // MoveToCore does nothing.
 func MoveToCore(_, _ int) {}
 
-// MeasureSlowdown runs work and returns 1.
-func MeasureSlowdown(work func()) float64 {
+// DetectStarvation runs work and returns false.
+func DetectStarvation(work func()) bool {
 	work()
-	return 1
+	return false
 }
