@@ -18,6 +18,7 @@ In the interval that we read of a failing run, the leader kept proposing extensi
 
 **Wrong guess.** The first failure came just before a change of the registry's leader, so we suspected the 5 s timeout of a proposal, or a new leader that had not yet joined the clocks. The instrumented runs showed neither.
 
-**Still open.** On oversubscribed cores a thread of low priority can pause its whole process for seconds, as the second and third rows show. Keypers run the most such work.
+**The pauses.** On oversubscribed cores a thread of low priority can pause its whole process for seconds, as the second and third rows show. Keypers run the most such work.
 The likely cause is that the Go runtime waits for that thread, for a collection or for one of its two processors; we did not trace it. The previous release lowers the same kinds of work, and was not measured.
 Nothing was changed: the low priority protects live rounds, and the test also fails without it when it gets one core's worth of CPU.
+The pauses were [fixed later](bugs/low-priority-threads-paused-their-node.md).

@@ -24,6 +24,9 @@ const (
 	// extensionLeadTime lets an extension be committed, signed and fetched by busy nodes before it is needed.
 	// It is limited to a quarter of the epoch duration, so that a DKG has time to make the extension unnecessary.
 	extensionLeadTime = 500 * time.Millisecond
+	// minHorizonPerKeyper makes the schedule outlast a DKG, and an extension's confirmation by the slowest keypers, however short
+	// the epochs. On busy cores a DKG takes up to 70 ms per keyper. See journal/bugs/refusals-beside-a-backlog.md.
+	minHorizonPerKeyper = 100 * time.Millisecond
 )
 
 // GetReleaseDuration returns the time after each trigger that DKG work leaves to the release.
@@ -92,23 +95,30 @@ func getExtensionLeadTime(genesis *network.Genesis) time.Duration {
 	return min(getEpochDuration(genesis)/4, extensionLeadTime)
 }
 
-// GetHorizon returns the last round that the leader has scheduled, or is scheduling, at now.
-func GetHorizon(genesis *network.Genesis, now time.Time) network.Round {
-	return genesis.GetDueRound(now.Add(getExtensionLeadTime(genesis))) + network.Round(genesis.EpochRounds)
+// countHorizonRounds returns how far the schedule reaches beyond the due round at least: one epoch, unless that is very short.
+// It depends only on the genesis, so that a restored registry repeats the extensions that it has lost.
+func countHorizonRounds(genesis *network.Genesis) network.Round {
+	minHorizon := time.Duration(len(genesis.Roster.Keypers)) * minHorizonPerKeyper
+	return max(network.Round(genesis.EpochRounds), network.Round(minHorizon/genesis.GetPeriod()))
 }
 
-// getSlack returns the time until fewer than epochCount epochs' worth of rounds
+// GetHorizon returns the last round that the leader has scheduled, or is scheduling, at now.
+func GetHorizon(genesis *network.Genesis, now time.Time) network.Round {
+	return genesis.GetDueRound(now.Add(getExtensionLeadTime(genesis))) + countHorizonRounds(genesis)
+}
+
+// getSlack returns the time until fewer than countHorizonRounds and epochCount - 1 further epochs' worth of rounds
 // are scheduled beyond the due round. It is negative once that is the case.
 func getSlack(s *State, now time.Time, epochCount uint64) time.Duration {
 	genesis := s.chain.Genesis
 	_, last := s.GetScheduleEnd()
-	if horizon := network.Round(epochCount * genesis.EpochRounds); last >= horizon {
+	if horizon := countHorizonRounds(genesis) + network.Round(epochCount*genesis.EpochRounds) - network.Round(genesis.EpochRounds); last >= horizon {
 		return genesis.GetTriggerTime(last - horizon + 1).Sub(now)
 	}
 	return -1
 }
 
-// IsExtensionDue reports whether the horizon at now is about to fall below one epoch duration.
+// IsExtensionDue reports whether the horizon at now is about to fall below countHorizonRounds.
 func (s *State) IsExtensionDue(now time.Time) bool {
 	_, scheduled := s.GetScheduleEnd()
 	return scheduled != 0 && scheduled != s.chain.Genesis.GetMaxRound() &&

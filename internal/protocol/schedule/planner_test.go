@@ -229,3 +229,19 @@ func TestSlowRegistryRestoresTheHorizonWithEachExtension(t *testing.T) {
 		require.GreaterOrEqual(t, d.getHorizon(), 20)
 	}
 }
+
+// The horizon is the slack for a slow DKG, and for an extension that slow keypers confirm.
+func TestHorizonOfShortEpochsGrowsWithTheCommittee(t *testing.T) {
+	const keyperCount, epochRounds, period = 12, 4, 100 * time.Millisecond
+	d := newDriver(t, epochRounds, 1)
+	d.harness = newHarness(t, networktest.Options{EpochRounds: epochRounds, Keypers: keyperCount, Period: period})
+	d.connectedCount, d.answeringCount = keyperCount, keyperCount
+	d.run(3*time.Second, nil)
+	d.run(time.Second, d.requireHorizon(keyperCount, keyperCount+2*epochRounds))
+	entries := d.listEntries()
+	previous, last := entries[len(entries)-2].Assignment, entries[len(entries)-1].Assignment
+	require.Equal(t, previous.Epoch+1, last.Epoch)
+	require.EqualValues(t, epochRounds, last.LastRound-previous.LastRound, "a punctual DKG needs no extension")
+	d.connectedCount, d.answeringCount = 0, 0
+	d.run(3*time.Second, d.requireHorizon(keyperCount, keyperCount+2*epochRounds))
+}

@@ -1,0 +1,35 @@
+# Bids were refused after an outage, and a key change was missing
+
+Found by a model-run tester in `quorum-outage-extensions`, which refused up to 8,770 bids and failed one run in three. The missing key change is fixed. The refusals are not.
+
+## What the runs showed
+
+All runs had 32 idle cores with AVX2 for the 74 nodes, the load and the exchange's client.
+
+**Wrong guess.** The refusals were thought to be `UNSCHEDULED`. In twelve runs none was: all were `GATEWAY_LOAD`.
+
+1. **The key change.** A DKG took 2.5 to 4.8 s under the load, and the next began a second later. The schedule reached only 2.5 s ahead, so often no new epoch was waiting when the outage began.
+2. **Late bids, from 70 to 78 s.** The generator seals for rounds up to 2.3 s ahead, and sent up to a second late once the keypers returned. That ended with the longer horizon, so it had been waiting for the extensions.
+3. **Refusals, mostly from 85 s on.** With a DKG running all the time, the network fills 80 to 90% of the machine before any fault. The backlog of 300,000 bids then takes 8 to 16 s to open, and 21 keypers restart 11 s into it.
+   The keypers alone then use 14 to 18 cores, receipts take over a second, and the gateways shed bids as they should. The runs whose backlog opened soonest refused the fewest.
+
+## Fix
+
+The schedule reaches at least 100 ms per keyper ahead, which is 6.4 s for 64. Longer epochs are not affected. The bound depends only on the genesis:
+one that follows the measured time of a DKG would keep a restored registry from repeating the extensions that it has lost.
+
+## What failed
+
+A backlog's pairings were limited to nearly idle cores, in the gateways and in the client: a task that took over 1.2 times its CPU time took a thread out of use.
+The commits "Leave a backlog's pairings only idle cores" and "Let a backlog's pairings use busy cores again" add and remove it. Three alternating runs each:
+
+| Version | Refused before 84 s | Refused later | Too late | Backlog opened after |
+|---|---|---|---|---|
+| Niceness, horizon of 2.5 s | 1,013; 3,371; 402 | 1,289; 21,298; 159 | 73,410; 36,182; 31,931 | 15.9, 13.9, 8.2 s |
+| No niceness, 6.9 s, and the limit | 715; 0; 118 | 29,936; 20,230; 6,366 | 41,782; 29,052; 21,494 | 26.0, 19.0, 16.5 s |
+
+The limit protected the bids until the 21 keypers returned. But the backlog then still ran, and more were refused in all. One of its runs also missed the 3 s of the releases by 52 ms.
+
+## Test
+
+`schedule.TestHorizonOfShortEpochsGrowsWithTheCommittee` failed before. Only the scenario shows the refusals.
