@@ -68,6 +68,8 @@ type Archive struct {
 	// cursor is that of the last file, or nil if that has not been read. isLastDamaged is set if only the head has described that file.
 	cursor        *auctionCursor
 	isLastDamaged bool
+	// recentFiles are those of the last file. Only a writer loads them.
+	recentFiles []recentFile
 	// undecidedRound is that of the last file's manifest.
 	undecidedRound network.Round
 	// irregularEnd is that of the next file's manifest.
@@ -328,7 +330,7 @@ func (a *Archive) ExportRound(ctx context.Context, output io.Writer, round netwo
 // ExportAuction is ExportRound for an auction, and proof.AuditAuction. For a cancelled or lost one it writes the history, for proof.VerifyEvidence.
 func (a *Archive) ExportAuction(ctx context.Context, output io.Writer, name string) error {
 	tag, isFound := computeAuctionTag(a.origin.ArchiveID, name), false
-	err := fileSearch{a, tag, 0, a.fileCount, func(sequence uint64) error {
+	err := fileSearch{Archive: a, tag: tag, end: a.fileCount, skip: func(Range) error { return nil }, visit: func(sequence uint64) error {
 		if block, err := a.findBlock(ctx, sequence, tag); err != nil || block.ref == (blockRef{}) || isFound {
 			return err
 		}

@@ -23,7 +23,9 @@ type fileBuilder struct {
 	blocks     map[traderTag][]byte
 	blocksSize int
 	auctions   []indexedAuction
-	cursor     auctionCursor
+	// auctionNumbers are those of auctions.
+	auctionNumbers []uint64
+	cursor         auctionCursor
 	// Each round repeats the records of its epoch and the rosters, which the compression stores once.
 	entries    bytes.Buffer
 	compressor *zstd.Encoder
@@ -72,7 +74,7 @@ func (b *fileBuilder) addEntry(added *entry) error {
 		b.blocksSize += recordHeaderSize + len(next.sealed.Bytes())
 	}
 	if added.auction != nil {
-		b.auctions = append(b.auctions, newIndexedAuction(b.entryCount, added))
+		b.auctions, b.auctionNumbers = append(b.auctions, newIndexedAuction(b.entryCount, added)), append(b.auctionNumbers, added.auction.Number)
 		b.blocks[computeAuctionTag(b.manifest.ArchiveID, added.auction.Name)] = nil
 		b.manifest.countAuction(added)
 	} else if added.mayBeIncomplete {
@@ -87,12 +89,13 @@ type encodedFile struct {
 	manifest
 	data, firstLine []byte
 	cursor          auctionCursor
+	recentFiles     []recentFile
 }
 
 // encodeFile ends the use of b, unless ctx ends while it reads the earlier summaries from a.
 func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, options WriterOptions, signer client.Credential) (*encodedFile, error) {
 	stated := &b.manifest
-	summaries, err := computeSummaries(ctx, a, stated.Sequence, b.blocks, func(err error) {
+	summaries, partBounds, err := computeSummaries(ctx, a, stated.File, b.blocks, func(err error) {
 		if options.OnUnreadable != nil {
 			options.OnUnreadable(err)
 		}
@@ -103,7 +106,7 @@ func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, options Writer
 	// The buffer starts with room for the manifest, which is known last, so that the content is not copied again.
 	buffer := bytes.NewBuffer(make([]byte, maxManifestSize, 2*maxManifestSize+b.getSize()+b.getSize()/64))
 	summaryWriter := &blockWriter{output: buffer}
-	stated.PartialSummaries = map[int]blockRef{}
+	stated.PartialSummaries, stated.PartBounds = map[int]blockRef{}, partBounds
 	for level, table := range summaries {
 		ref := writeTable(summaryWriter, table)
 		if table[unknownTag] != 0 {
@@ -111,7 +114,8 @@ func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, options Writer
 		}
 		stated.Summaries = append(stated.Summaries, ref)
 	}
-	stated.AuctionCursor = summaryWriter.writeJSON(b.cursor)
+	recentFiles := appendRecentFile(a.recentFiles, describeFile(stated, b.cursor, b.auctionNumbers))
+	stated.AuctionCursor, stated.RecentFiles = summaryWriter.writeJSON(b.cursor), summaryWriter.writeJSON(recentFiles)
 	if err := b.writeBody(buffer, options.Recipients); err != nil {
 		return nil, err
 	}
@@ -125,7 +129,7 @@ func (b *fileBuilder) encodeFile(ctx context.Context, a *Archive, options Writer
 	}
 	data := buffer.Bytes()[maxManifestSize-len(line):]
 	copy(data, line)
-	return &encodedFile{*stated, data, line, b.cursor}, nil
+	return &encodedFile{*stated, data, line, b.cursor, recentFiles}, nil
 }
 
 func (b *fileBuilder) writeBody(output io.Writer, recipients []age.Recipient) error {

@@ -9,6 +9,7 @@
 //
 //	manifest    one line of signed JSON: the rounds, the previous manifest's hash, and the hashes of all that follows
 //	cursor      the auctions that a later file has to take
+//	recent      the rounds, hashes and auction numbers of the last files, for their substitutes
 //	summaries   tables of the traders that have bids in this file and, in every 64^k-th file, in each part of the last 64^k
 //	body        optionally an age file, of:
 //	  bids      one block of records for each trader
@@ -18,7 +19,7 @@
 //
 // A manifest also names the last earlier file with a mark, so that each reader finds the gaps of its range without reading every file.
 //
-// A lost file can get a substitute, which names the hash that the next file expects; see refill.go.
+// A lost file can get a substitute, which has its rounds and names the hash that the next file expects; see refill.go.
 //
 // Every block is found through a blockRef, which has its hash. So a query verifies what it reads against the signed manifest,
 // and reads little else. That shows what the exchange's archiver wrote. Verify also rebuilds each export from its entry

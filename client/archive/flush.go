@@ -97,7 +97,7 @@ func (w *Writer) storeFile(ctx context.Context, file *encodedFile, hash network.
 
 func (a *Archive) appendFile(file *encodedFile, hash network.Hash) {
 	a.setLastFile(&file.manifest, hash)
-	a.cursor = new(file.cursor) // A pointer into file would keep its data.
+	a.cursor, a.recentFiles = new(file.cursor), file.recentFiles // A pointer into file would keep its data.
 }
 
 // withdrawFile removes a file that has reached the store just after that was set back, because the files before it could

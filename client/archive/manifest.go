@@ -76,6 +76,8 @@ type File struct {
 // GetName returns the file's name in its store.
 func (f File) GetName() string { return formatFileName(f.Sequence) }
 
+func (f File) getRounds() Range { return Range{f.FirstRound, f.LastRound + 1} }
+
 type manifest struct {
 	origin
 	File
@@ -97,8 +99,12 @@ type manifest struct {
 	Summaries []blockRef `json:"summaries"`
 	// PartialSummaries has, by level, those with unknownTag. Summaries then has invalidRef, because earlier versions would skip the unknown parts.
 	PartialSummaries map[int]blockRef `json:"partial_summaries,omitempty"`
-	// AuctionCursor is among the summaries, and the others are in the body.
+	// PartBounds has, by level, the first round of each part of a summary, and then the round after the last part.
+	// A bound that the writer could not read is 0. Earlier versions have none.
+	PartBounds map[int][]network.Round `json:"part_bounds,omitempty"`
+	// AuctionCursor and RecentFiles, which earlier versions lack, are among the summaries. The others are in the body.
 	AuctionCursor blockRef `json:"auction_cursor"`
+	RecentFiles   blockRef `json:"recent_files,omitzero"`
 	Index         blockRef `json:"index"`
 	Entries       blockRef `json:"entries"`
 	Auctions      blockRef `json:"auctions"`

@@ -41,6 +41,24 @@ type traderBlock struct {
 	ref  blockRef
 	// bids is set if the block is small.
 	bids []Bid
+	// rounds are those of file. If that is nil, they are those of files that a summary excludes.
+	rounds Range
+}
+
+// coverage checks that the files and summaries that answer a query leave out no round, and repeat none.
+type coverage struct {
+	// end follows the rounds so far, and is 0 if a summary of an earlier version does not state it.
+	end       network.Round
+	hasRounds bool
+}
+
+func (c *coverage) addRounds(added Range) error {
+	if !c.hasRounds && added.First < c.end {
+		c.end = added.First // The query starts within them.
+	}
+	err := checkContinuation(c.end, added.First)
+	c.end, c.hasRounds = added.End, true
+	return err
 }
 
 // QueryBids calls visit for each bid of trader in rounds, by round and then in the round's order. An auction counts to its opening round,
@@ -54,7 +72,12 @@ func (a *Archive) QueryBids(ctx context.Context, trader network.Identity, rounds
 		return err
 	}
 	search := fileSearch{Archive: a, tag: computeTag(a.origin.ArchiveID, trader), first: selected.first, end: selected.end}
+	start, next := a.GetRounds()
+	covered := coverage{end: max(rounds.First, start)}
 	err = pipeline.Run(ctx, readConcurrency, func(ctx context.Context, submit pipeline.SubmitFunc[traderBlock]) error {
+		search.skip = func(skipped Range) error {
+			return submit(func() (traderBlock, error) { return traderBlock{rounds: skipped}, nil })
+		}
 		search.visit = func(sequence uint64) error {
 			return submit(func() (block traderBlock, err error) {
 				if block, err = a.findBlock(ctx, sequence, search.tag); err == nil && block.ref.Size > 0 && block.ref.Size <= maxPrefetchedBlockSize {
@@ -72,6 +95,11 @@ func (a *Archive) QueryBids(ctx context.Context, trader network.Identity, rounds
 		}
 		return err
 	}, func(block traderBlock) error {
+		if block.file == nil || block.file.Sequence < selected.end {
+			if err := covered.addRounds(block.rounds); err != nil {
+				return err
+			}
+		}
 		visitAll := func(bids []Bid) (err error) {
 			for index := 0; index < len(bids) && err == nil; index++ {
 				err = visit(bids[index])
@@ -83,6 +111,9 @@ func (a *Archive) QueryBids(ctx context.Context, trader network.Identity, rounds
 		}
 		return visitAll(block.bids)
 	})
+	if end := min(cmp.Or(rounds.End, next), next); err == nil && covered.hasRounds && covered.end < end {
+		err = checkContinuation(covered.end, end)
+	}
 	return cmp.Or(err, newGapError(selected.gaps))
 }
 
@@ -92,6 +123,7 @@ func (a *Archive) findBlock(ctx context.Context, sequence uint64, tag traderTag)
 		return block, err
 	}
 	defer annotateError(&err, sequence)
+	block.rounds = block.file.getRounds()
 	if block.body, err = block.file.openBody(a.identities); err == nil {
 		block.ref, err = findValue[blockRef](block.body, block.file.Index, tag)
 	}

@@ -1,8 +1,8 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,10 +13,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// A lost file cannot be written again bit for bit, but its successor has its hash. So the last substitute of a gap names that hash.
-// Later files also describe the lost ones, in their summaries, cursors and IrregularEnd. Substitutes are stored only if all of that stays true.
+// A lost file cannot be written again bit for bit, but its successor has its hash. So a substitute names that hash.
+// It has the rounds and auctions of the lost file, which the neighbors or the next stored file's RecentFiles state, so that a restore may mix both.
+// Later files also describe the lost ones in their summaries and IrregularEnd. Substitutes are stored only if all of that stays true.
 
-// maxRefilledFileCount bounds the substitutes that wait in memory for their check.
+// maxRefilledFileCount bounds the descriptions in each file, and the substitutes that wait in memory for their check.
 const maxRefilledFileCount = 16
 
 // RefillFiles archives the rounds of each run of missing files again, unless the gateways lack them or later files contradict the result.
@@ -80,31 +81,34 @@ func (a *Archive) refillRun(ctx context.Context, missing MissingFiles, options W
 	position := &w.archive
 	position.store, position.fileCount, position.last, position.lastHash, position.irregularEnd, position.cursor = staging, 0, File{}, network.Hash{}, 0, nil
 	successor, err := position.openFileWithCursor(ctx, missing.LastSequence+1)
+	if err != nil {
+		return err
+	}
+	lost, err := readLostRun(missing.FirstSequence, successor)
 	if err == nil && missing.FirstSequence > 0 {
-		err = position.loadLastFile(ctx, missing.FirstSequence-1)
+		var predecessor *storedFile
+		if predecessor, err = position.openFile(ctx, missing.FirstSequence-1); err == nil {
+			position.setLastFile(&predecessor.manifest, cmp.Or(predecessor.Replaces, predecessor.hash))
+			err = position.loadRecentFiles(ctx)
+		}
+	}
+	if err == nil {
+		err = checkContinuation(w.GetNextRound(), lost.files[missing.FirstSequence].FirstRound)
 	}
 	if err != nil {
 		return err
 	}
-	first, placement := w.GetNextRound(), auctionPlacement{archive: a, successor: successor}
 	err = exportRounds(w, func(added roundEntries) error {
 		if w.builder == nil {
 			w.builder = newFileBuilder(position)
-			added.auctions, placement.deferred = slices.Concat(placement.deferred, added.auctions), nil
+			added.auctions, lost.deferred = slices.Concat(lost.deferred, added.auctions), nil
 		}
-		if err := placement.deferAuctions(ctx, position.fileCount, &added); err != nil {
+		lost.deferAuctions(position.fileCount, &added)
+		stated, next := &w.builder.manifest, lost.files[position.fileCount+1]
+		if err := w.builder.addRound(added); err != nil || added.round.Round+1 < next.FirstRound {
 			return err
-		}
-		// Files of equal length are the likeliest to match the later summaries.
-		end := first + (successor.FirstRound-first)*network.Round(len(staging.files)+1)/network.Round(fileCount)
-		if err := w.builder.addRound(added); err != nil || added.round.Round+1 < end {
+		} else if err := lost.completeSubstitute(w.builder); err != nil {
 			return err
-		} else if end == successor.FirstRound {
-			w.builder.manifest.Replaces = successor.Previous
-		}
-		// The lost file may have been irregular only as one of an earlier version. Its substitute then states as little.
-		if stated, expected := &w.builder.manifest, successor.IrregularEnd; expected != nil && *expected == stated.Sequence+1 && stated.computeNextIrregularEnd() != *expected {
-			stated.IrregularEnd = nil
 		}
 		signer, err := w.getSigner(added.round.Round)
 		if err != nil {
@@ -112,7 +116,7 @@ func (a *Archive) refillRun(ctx context.Context, missing MissingFiles, options W
 		}
 		file, err := w.builder.encodeFile(ctx, position, options, signer)
 		if err == nil {
-			position.setLastFile(&file.manifest, sha256.Sum256(file.firstLine))
+			position.appendFile(file, stated.Replaces)
 			w.builder, staging.files = nil, append(staging.files, file)
 		}
 		return err
@@ -126,67 +130,89 @@ func (a *Archive) refillRun(ctx context.Context, missing MissingFiles, options W
 	return err
 }
 
-// auctionPlacement keeps an auction out of the substitutes before the file that has archived it.
-// The first writer may have learned of its end only some rounds later, but the gateways now report it at its own round.
-type auctionPlacement struct {
-	archive   *Archive
+// lostRun is what the file after a run of lost ones states about them.
+type lostRun struct {
 	successor *storedFile
-	// deferred have ended, and are in no substitute yet.
+	// successorTags needs no identity, unlike the successor's auctions.
+	successorTags summary
+	// files has, by sequence, the successor and all lost files except perhaps the first.
+	files map[uint64]recentFile
+	// deferred auctions have ended, and are in no substitute yet.
 	deferred []*entry
 }
 
+func readLostRun(firstSequence uint64, successor *storedFile) (*lostRun, error) {
+	recentFiles, recentErr := successor.readRecentFiles()
+	tags, tagsErr := readTable[uint64](successor.getSummaries(), successor.getSummaryRef(0))
+	if err := cmp.Or(recentErr, tagsErr); err != nil {
+		return nil, err
+	}
+	run := &lostRun{successor: successor, successorTags: tags, files: map[uint64]recentFile{}}
+	for _, described := range append(recentFiles, describeFile(&successor.manifest, successor.cursor, nil)) {
+		run.files[described.Sequence] = described
+	}
+	for sequence := firstSequence + 1; sequence < successor.Sequence; sequence++ {
+		if _, isDescribed := run.files[sequence]; !isDescribed {
+			return nil, fmt.Errorf("file %s does not state the first round of file %s, as with files of an earlier version", successor.GetName(), formatFileName(sequence))
+		}
+	}
+	return run, nil
+}
+
 // deferAuctions moves the auctions that belong to a file after sequence from added to its cursor.
-func (p *auctionPlacement) deferAuctions(ctx context.Context, sequence uint64, added *roundEntries) error {
+// The first writer may have learned of an end only some rounds later, but the gateways now report it at its own round.
+func (r *lostRun) deferAuctions(sequence uint64, added *roundEntries) {
 	var retained []*entry
 	for _, ended := range added.auctions {
-		if isLater, err := p.isArchivedAfter(ctx, sequence, ended); err != nil {
-			return err
-		} else if isLater {
-			p.deferred = append(p.deferred, ended)
+		if r.isArchivedAfter(sequence, ended) {
+			r.deferred = append(r.deferred, ended)
 		} else {
 			ended.Round, retained = added.round.Round, append(retained, ended)
 		}
 	}
-	pending, lastNumber := slices.Clone(added.cursor.Pending), p.successor.cursor.LastNumber
-	for _, ended := range p.deferred {
+	pending, lastNumber := slices.Clone(added.cursor.Pending), r.files[sequence+1].LastNumber
+	if original, isDescribed := r.files[sequence]; isDescribed {
+		lastNumber = original.LastNumber
+	}
+	for _, ended := range r.deferred {
 		pending = append(pending, ended.auction.Number)
 	}
 	slices.Sort(pending)
 	// The auctions that were created since must remain for the files that have first listed them.
 	pending = slices.DeleteFunc(pending, func(number uint64) bool { return number > lastNumber })
 	added.auctions, added.cursor = retained, auctionCursor{min(added.cursor.LastNumber, lastNumber), pending}
+}
+
+func (r *lostRun) isArchivedAfter(sequence uint64, ended *entry) bool {
+	number, cursor := ended.auction.Number, r.successor.cursor
+	for later := sequence + 1; later < r.successor.Sequence; later++ {
+		if slices.Contains(r.files[later].AuctionNumbers, number) {
+			return true
+		}
+	}
+	return number > cursor.LastNumber || slices.Contains(cursor.Pending, number) || r.successorTags[computeAuctionTag(r.successor.ArchiveID, ended.auction.Name)] != 0
+}
+
+// completeSubstitute links a substitute that has all its rounds to the next file, and fails if the two contradict each other.
+func (r *lostRun) completeSubstitute(b *fileBuilder) error {
+	stated, next := &b.manifest, r.files[b.manifest.Sequence+1]
+	stated.Replaces = next.Previous
+	if expected := next.IrregularEnd; expected != nil && stated.computeNextIrregularEnd() != *expected {
+		if *expected != next.Sequence {
+			return errors.New("their rounds or auctions now have other marks than the later files state")
+		}
+		stated.IrregularEnd = nil // The lost file may have been irregular only as one of an earlier version. Its substitute then states as little.
+	}
+	if original, isDescribed := r.files[stated.Sequence]; isDescribed && !slices.Equal(original.AuctionNumbers, slices.Sorted(slices.Values(b.auctionNumbers))) {
+		return fmt.Errorf("file %s would have other auctions than file %s states", stated.GetName(), r.successor.GetName())
+	}
 	return nil
 }
 
-// isArchivedAfter reads only cursors and summaries, which need no identity.
-func (p *auctionPlacement) isArchivedAfter(ctx context.Context, sequence uint64, ended *entry) (bool, error) {
-	if cursor := p.successor.cursor; ended.auction.Number > cursor.LastNumber || slices.Contains(cursor.Pending, ended.auction.Number) {
-		return true, nil
-	}
-	tag := computeAuctionTag(p.archive.origin.ArchiveID, ended.auction.Name)
-	tags, err := p.archive.readSummary(ctx, p.successor.Sequence, 0)
-	// The last substitute takes all that remain, so that checkParentSummary sees them.
-	if isInSuccessor := tags[tag] != 0; err != nil || isInSuccessor || sequence+1 == p.successor.Sequence {
-		return isInSuccessor, err
-	}
-	for later := sequence; later < p.successor.Sequence; later++ {
-		part := locateSummaryPart(later, p.archive.origin.FanOut)
-		stated, unknown, err := p.archive.readChildBits(ctx, part.level, part.parentSequence, tag)
-		switch {
-		case errors.Is(err, fs.ErrNotExist): // That summary is lost too, or not written yet.
-		case err != nil:
-			return false, err
-		case later == sequence && (stated|unknown)&part.bit == 0, part.firstSequence > sequence && stated&part.bit != 0:
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// summaryPart is the bit of a summary of level that covers the files from firstSequence to the one that was located.
+// summaryPart is the bit of a summary of level that covers the file that was located.
 type summaryPart struct {
-	level                              int
-	firstSequence, parentSequence, bit uint64
+	level               int
+	parentSequence, bit uint64
 }
 
 // locateSummaryPart returns the lowest summary of the file sequence that a later file stores.
@@ -195,15 +221,13 @@ func locateSummaryPart(sequence, fanOut uint64) summaryPart {
 	for range level - 1 {
 		childSpan *= fanOut
 	}
-	return summaryPart{level, sequence + 1 - childSpan, (sequence/(childSpan*fanOut)+1)*childSpan*fanOut - 1, 1 << (sequence / childSpan % fanOut)}
+	return summaryPart{level, (sequence/(childSpan*fanOut)+1)*childSpan*fanOut - 1, 1 << (sequence / childSpan % fanOut)}
 }
 
 // checkSubstitutes takes the archive as of the last of substitutes.
 func (a *Archive) checkSubstitutes(ctx context.Context, staged *Archive, substitutes []*encodedFile, successor *storedFile) error {
 	if staged.fileCount != successor.Sequence || staged.last.LastRound+1 != successor.FirstRound {
 		return fmt.Errorf("the gateways have supplied their rounds only through %d, expected %d", staged.last.LastRound, successor.FirstRound-1)
-	} else if successor.IrregularEnd != nil && *successor.IrregularEnd != staged.irregularEnd {
-		return errors.New("their rounds or auctions now have other marks than the later files state")
 	}
 	for _, substitute := range substitutes {
 		if err := a.checkParentSummary(ctx, staged, substitute.Sequence); err != nil {
@@ -220,8 +244,11 @@ func (a *Archive) checkParentSummary(ctx context.Context, staged *Archive, seque
 	if parentSequence >= a.fileCount {
 		return nil
 	}
-	parent, parentErr := staged.readSummary(ctx, parentSequence, level)
-	child, childErr := staged.readSummary(ctx, sequence, level-1)
+	parent, _, parentErr := staged.readSummary(ctx, parentSequence, level)
+	if errors.Is(parentErr, fs.ErrNotExist) {
+		return nil // That file is lost too, and its substitute takes the summary from this one.
+	}
+	child, _, childErr := staged.readSummary(ctx, sequence, level-1)
 	if err := errors.Join(parentErr, childErr); err != nil {
 		return err
 	}

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,7 +51,7 @@ func TestSubstitutesOfAnyRunOfFilesGiveTheSameAnswersAndAnotherHash(t *testing.T
 		}
 		require.NoError(t, f.refillStore(store, entries), lost)
 		report := requireValue(f.verifyStore(store, VerifyOptions{}))
-		require.Equal(t, lost[len(lost)-1:], report.Substitutes)
+		require.Equal(t, lost, report.Substitutes)
 		require.NotEqual(t, original.LastFileHash, report.LastFileHash)
 		for _, trader := range []int{int(lost[0]), fileCount} {
 			require.Equal(t, requireValue(f.queryStore(f.store, trader, Range{})), requireValue(f.queryStore(store, trader, Range{})))
@@ -117,10 +119,16 @@ func TestSubstitutesLeaveACancellationInTheFileThatHadIt(t *testing.T) {
 					return rounds
 				}
 				f.writeFiles(0, listRounds(test.listedIndex, test.archivedIndex)...)
+				originals := f.store.cloneStore()
 				for _, sequence := range test.lost {
 					delete(f.store.objects, formatFileName(sequence))
 				}
 				require.NoError(t, f.refillRounds(f.store, listRounds(0, cancelledIndex)))
+				for _, sequence := range test.lost {
+					mixed := f.store.cloneStore()
+					mixed.objects[formatFileName(sequence)] = originals.objects[formatFileName(sequence)]
+					require.EqualValues(t, 1, requireValue(f.verifyStore(mixed, VerifyOptions{})).AuctionCount)
+				}
 				require.EqualValues(t, 1, requireValue(f.verifyStore(f.store, VerifyOptions{})).AuctionCount)
 				require.NoError(t, requireValue(f.openArchive(f.store)).ExportAuction(t.Context(), io.Discard, "withdrawn"))
 			})
@@ -144,5 +152,100 @@ func TestSubstituteOfAnEarlierVersionsLastFileStaysIrregular(t *testing.T) {
 		}
 		require.NoError(t, f.refillRounds(f.store, rounds), lost)
 		f.requireGaps(t, Range{}, Gap{Reason: GapIncompleteRounds, FirstRound: startRound, LastRound: startRound})
+	}
+}
+
+// writeUnequalFiles starts a writer that appends a file for each of lengths. entries start with startRound.
+func (f *fixture) writeUnequalFiles(store Store, entries []*entry, lengths ...int) {
+	f.options.FileDuration = time.Hour
+	opened, err := f.openArchive(store)
+	var writer *Writer
+	if errors.Is(err, ErrEmpty) {
+		writer = requireValue(Create(f.t.Context(), store, startRound, f.options))
+	} else {
+		writer = requireValue(opened.NewWriter(f.t.Context(), f.options))
+	}
+	for _, length := range lengths {
+		for _, next := range entries[writer.GetNextRound()-startRound:][:length] {
+			require.NoError(f.t, writer.addRound(f.t.Context(), roundEntries{round: next}))
+		}
+		require.NoError(f.t, writer.Flush(f.t.Context()))
+	}
+}
+
+// listEntriesOfDistinctTraders gives trader i one bid, in the round with index i.
+func (f *fixture) listEntriesOfDistinctTraders(count int) (entries []*entry) {
+	for index := range count {
+		entries = append(entries, f.exportEntry(startRound+network.Round(index), index))
+	}
+	return entries
+}
+
+func TestAnyMixOfOriginalsAndSubstitutesOfUnequalLengthIsComplete(t *testing.T) {
+	for _, fanOut := range []uint64{2, maxFanOut} {
+		f := newFixture(t, false)
+		f.options.fanOut = fanOut
+		entries := f.listEntriesOfDistinctTraders(9)
+		f.writeUnequalFiles(f.store, entries, 1, 1)
+		f.writeUnequalFiles(f.store, entries, 4, 2, 1)
+		refilled := f.store.cloneStore()
+		lost := []string{formatFileName(1), formatFileName(2), formatFileName(3)}
+		for _, name := range lost {
+			delete(refilled.objects, name)
+		}
+		require.NoError(t, f.refillStore(refilled, entries))
+		for restoredBits := range 1 << len(lost) {
+			mixed := refilled.cloneStore()
+			for index, name := range lost {
+				if restoredBits>>index&1 == 1 {
+					mixed.objects[name] = f.store.objects[name]
+				}
+			}
+			require.EqualValues(t, len(entries), requireValue(f.verifyStore(mixed, VerifyOptions{})).BidCount)
+			for trader := range entries {
+				require.Len(t, requireValue(f.queryStore(mixed, trader, Range{})), 1)
+			}
+		}
+	}
+}
+
+func TestFileIsWrittenAgainAlthoughTheFileWithItsSummaryIsLost(t *testing.T) {
+	f := newFixture(t, false)
+	f.options.fanOut = 4
+	entries := f.listEntries(10)
+	f.writeArchive(f.store, entries...)
+	delete(f.store.objects, formatFileName(1))
+	delete(f.store.objects, formatFileName(3))
+	require.NoError(t, f.refillStore(f.store, entries))
+	require.NoError(t, f.refillStore(f.store, entries))
+	require.EqualValues(t, 30, requireValue(f.verifyStore(f.store, VerifyOptions{})).BidCount)
+}
+
+// A store that was set back gets other files. Then a backup with some of the first ones is restored over them.
+func TestQueryOfFilesFromTwoWritersFailsOrIsComplete(t *testing.T) {
+	f := newFixture(t, false)
+	f.options.fanOut = 2
+	entries := f.listEntriesOfDistinctTraders(14)
+	f.writeUnequalFiles(f.store, entries, 1)
+	backup := f.store.cloneStore()
+	f.writeUnequalFiles(backup, entries, 1, 1, 4, 4)
+	// The remaining files, with their summaries, are written after the restore.
+	for _, laterCount := range []int{0, 2} {
+		lengths := []int{3, 2, 1, 2, 3, 1, 1}
+		for restoredCount := range uint64(4) {
+			mixed := f.store.cloneStore()
+			f.writeUnequalFiles(mixed, entries, lengths[:len(lengths)-laterCount]...)
+			for sequence := range restoredCount + 1 {
+				mixed.objects[formatFileName(sequence+1)] = backup.objects[formatFileName(sequence+1)]
+			}
+			f.writeUnequalFiles(mixed, entries, lengths[len(lengths)-laterCount:]...)
+			for trader, expected := range entries {
+				for _, rounds := range []Range{{}, {expected.Round, expected.Round + 1}} {
+					if bids, err := f.queryStore(mixed, trader, rounds); err == nil {
+						require.Len(t, bids, 1, "trader %d in %v, with %d files restored and %d later ones", trader, rounds, restoredCount+1, laterCount)
+					}
+				}
+			}
+		}
 	}
 }

@@ -41,7 +41,7 @@ type Report struct {
 	AuctionCount uint64        `json:"auction_count"`
 	// LastFileHash covers that file and all before it, except for substitutes that precede the checked files.
 	LastFileHash network.Hash `json:"last_file_hash"`
-	// Substitutes has the last sequence of each run of files that were lost and written again. Each changes LastFileHash.
+	// Substitutes has the sequences of the files that were lost and written again. Each changes LastFileHash.
 	Substitutes []uint64 `json:"substitutes,omitempty"`
 	// IncompleteRoundCount has the marked rounds, and one for each gap of the reason GapIncompleteAuction.
 	IncompleteRoundCount uint64 `json:"incomplete_round_count"`
@@ -247,7 +247,7 @@ func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids boo
 }
 
 func (a *Archive) checkSummaries(ctx context.Context, file *storedFile, index map[traderTag]blockRef) error {
-	expected, err := computeSummaries(ctx, a, file.Sequence, index, nil)
+	expected, _, err := computeSummaries(ctx, a, file.File, index, nil)
 	for level := 0; level < len(expected) && err == nil; level++ {
 		var stored summary
 		if stored, err = readTable[uint64](file.getSummaries(), file.getSummaryRef(level)); err == nil && !matchSummaries(stored, expected[level]) {

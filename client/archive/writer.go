@@ -103,7 +103,7 @@ func (a *Archive) NewWriter(ctx context.Context, options WriterOptions) (*Writer
 	if a.isLastDamaged {
 		w.missing = append(w.missing, MissingFiles{a.last.Sequence, a.last.Sequence, Range{a.last.FirstRound, a.last.LastRound + 1}, true})
 	}
-	if err := w.archive.loadCursor(ctx); err != nil {
+	if err := cmp.Or(w.archive.loadCursor(ctx), w.archive.loadRecentFiles(ctx)); err != nil {
 		return nil, err
 	}
 	return w, w.writeHead(ctx, w.store.Replace, &w.archive)
