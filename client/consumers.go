@@ -46,6 +46,15 @@ func (e *Exchange) ListConsumers(ctx context.Context) ([]Consumer, error) {
 	return convert.Map(list.GetConsumers(), DecodeConsumer), nil
 }
 
+// GetFirstRetainedRound returns the round after the last one whose bids have expired.
+func (e *Exchange) GetFirstRetainedRound(ctx context.Context) (network.Round, error) {
+	list, err := e.fetchConsumers(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("get the first retained round: %w", err)
+	}
+	return network.Round(list.GetExpiredRound() + 1), nil
+}
+
 // AddConsumer registers name at the round first or, if that is 0, at the oldest retained one. A consumer that exists keeps its position and its owner.
 // A new one needs ScopeAddConsumers.
 func (e *Exchange) AddConsumer(ctx context.Context, name string, first network.Round) (Consumer, error) {

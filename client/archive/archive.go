@@ -65,9 +65,8 @@ type Archive struct {
 	lastHash network.Hash
 	// isEncrypted is set if the head or the last file is.
 	isEncrypted bool
-	// cursor is that of the last file, or nil if that has not been read. isLastDamaged is set if only the head has described that file.
-	cursor        *auctionCursor
-	isLastDamaged bool
+	// cursor is that of the last file, or nil if that has not been read.
+	cursor *auctionCursor
 	// recentFiles are those of the last file. Only a writer loads them.
 	recentFiles []recentFile
 	// undecidedRound is that of the last file's manifest.
@@ -144,7 +143,7 @@ func (a *Archive) loadHead(ctx context.Context, data []byte, ignoresDamage bool)
 		return fmt.Errorf("file %s is not the one that %s names", a.last.GetName(), headName)
 	}
 	if next := stated.Continuation; next != nil && (err == nil || ignoresDamage && errors.Is(err, ErrDamaged)) {
-		if a.isLastDamaged = err != nil; a.isLastDamaged {
+		if err != nil {
 			a.fileCount, a.lastHash, a.irregularEnd, a.undecidedRound = stated.FileCount, stated.LastFile, next.NextIrregularEnd, next.UndecidedRound
 			a.last = File{Sequence: stated.FileCount - 1, FirstRound: next.FirstRound, LastRound: next.LastRound}
 		}
@@ -233,7 +232,7 @@ func (a *Archive) loadLastFile(ctx context.Context, sequence uint64) error {
 func (a *Archive) setLastFile(last *manifest, hash network.Hash) {
 	a.origin, a.fileCount, a.last, a.lastHash = last.origin, last.Sequence+1, last.File, hash
 	a.isEncrypted, a.irregularEnd, a.undecidedRound = a.isEncrypted || last.IsEncrypted, last.computeNextIrregularEnd(), last.UndecidedRound
-	a.cursor, a.isLastDamaged = nil, false
+	a.cursor = nil
 }
 
 // loadCursor sets the cursor of an archive that has a file.

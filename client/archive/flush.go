@@ -158,39 +158,3 @@ func (w *Writer) checkLastFile(ctx context.Context) error {
 	}
 	return fileErr
 }
-
-// MissingFiles are consecutive files that a store lacks, although it has later ones.
-type MissingFiles struct {
-	FirstSequence, LastSequence uint64
-	// Rounds has at least those of the files.
-	Rounds Range
-	// IsDamaged is set for a last file that exists, but cannot be opened.
-	IsDamaged bool
-}
-
-// GetMissingFiles returns what the store lacked when the writer was created. See Archive.RefillFiles.
-func (w *Writer) GetMissingFiles() []MissingFiles { return w.missing }
-
-// findMissingFiles takes the result of listFiles. A neighbor that cannot be read only widens the rounds.
-func (a *Archive) findMissingFiles(ctx context.Context, sequences []uint64) (missing []MissingFiles) {
-	reader := *a
-	reader.store = newRetryingStore(a.store, nil).store
-	first, next := a.GetRounds()
-	var expected uint64
-	for _, sequence := range sequences {
-		if sequence > expected && sequence < a.fileCount {
-			added := MissingFiles{expected, sequence - 1, Range{first, next}, false}
-			if expected > 0 {
-				if before, err := reader.openFile(ctx, expected-1); err == nil {
-					added.Rounds.First = before.LastRound + 1
-				}
-			}
-			if after, err := reader.openFile(ctx, sequence); err == nil {
-				added.Rounds.End = after.FirstRound
-			}
-			missing = append(missing, added)
-		}
-		expected = sequence + 1
-	}
-	return missing
-}

@@ -21,19 +21,18 @@ import (
 const maxRefilledFileCount = 16
 
 // RefillFiles archives the rounds of each run of missing files again, unless the gateways lack them or later files contradict the result.
-// It changes no existing object, and may run beside a Writer. It calls options.OnStored for each substitute, and returns the runs that remain, with their joined errors.
-func (a *Archive) RefillFiles(ctx context.Context, connection *client.Client, opener Opener, options WriterOptions) (remaining []MissingFiles, _ error) {
+// It changes no existing object, and may run beside a Writer. It calls options.OnStored for each substitute, and joins the errors of the runs that remain.
+func (a *Archive) RefillFiles(ctx context.Context, connection *client.Client, opener Opener, options WriterOptions) error {
 	sequences, err := a.listFiles(ctx)
 	for _, missing := range a.findMissingFiles(ctx, sequences) {
 		refillErr := a.refillRun(ctx, missing, options, func(w *Writer, addRound func(roundEntries) error) error {
 			return w.exportRounds(ctx, connection, boundedOpener{opener, missing.Rounds.End}, addRound)
 		})
 		if refillErr != nil {
-			remaining = append(remaining, missing)
 			err = errors.Join(err, fmt.Errorf("files %d to %d were not written again: %w", missing.FirstSequence, missing.LastSequence, refillErr))
 		}
 	}
-	return remaining, err
+	return err
 }
 
 // boundedOpener yields only the rounds before end.

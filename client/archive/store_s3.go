@@ -25,6 +25,9 @@ const (
 	minTransferRate     = 256 << 10
 )
 
+// errColdObject means that the server has an object, but in a storage class that cannot be read at once.
+var errColdObject = errors.New("it is in cold storage")
+
 // bucketStore needs a server with conditional writes, so that two writers cannot replace each other's files.
 type bucketStore struct {
 	core           *minio.Core
@@ -65,6 +68,8 @@ func (b *bucketStore) convertError(name string, err error) error {
 		return nil
 	case response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case response.Code == "InvalidObjectState":
+		err = fmt.Errorf("%w: %w", errColdObject, err)
 	case response.StatusCode == http.StatusPreconditionFailed:
 		err = fs.ErrExist
 	}

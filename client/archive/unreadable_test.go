@@ -1,11 +1,15 @@
 package archive
 
 import (
+	"context"
 	"io/fs"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"filippo.io/age"
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
@@ -83,4 +87,47 @@ func TestUnreadableLaterFileIsAGapOnlyIfItMayHaveAnAuctionOfTheRange(t *testing.
 			delete(f.store.objects, formatFileName(uint64(index)))
 		}
 	}
+}
+
+// coldStore refuses the object with name as S3 refuses one in an archival storage class.
+type coldStore struct {
+	Store
+	name string
+}
+
+func (s coldStore) ReadRange(ctx context.Context, name string, offset, size int64) ([]byte, int64, error) {
+	if name == s.name {
+		return nil, 0, new(bucketStore).convertError(name, minio.ErrorResponse{Code: "InvalidObjectState", StatusCode: http.StatusForbidden})
+	}
+	return s.Store.ReadRange(ctx, name, offset, size)
+}
+
+func TestDamagedFilesAreFoundWhileTheirRoundsAreRetained(t *testing.T) {
+	const fileCount = 2*readConcurrency + 2
+	f := newFixture(t, false)
+	f.options.fanOut = maxFanOut
+	var entries []*entry
+	for index := range network.Round(fileCount) {
+		entries = append(entries, f.exportEntry(startRound+index))
+	}
+	f.writeUnequalFiles(f.store, entries, slices.Repeat([]int{1}, 40)...)
+	backup := f.store.cloneStore()
+	f.writeUnequalFiles(backup, entries, 2)
+	f.writeUnequalFiles(f.store, entries, slices.Repeat([]int{1}, fileCount-40)...)
+	f.store.objects[formatFileName(40)] = backup.objects[formatFileName(40)]
+	f.store.objects[formatFileName(1)], f.store.objects[formatFileName(2)] = nil, []byte("<html>\n")
+	opened := requireValue(f.openArchive(coldStore{f.store, formatFileName(50)}))
+	findRuns := func(firstRetained network.Round) (runs []Range) {
+		for _, missing := range requireValue(opened.FindMissingFiles(t.Context(), firstRetained)) {
+			require.Error(t, missing.Damage)
+			runs = append(runs, missing.Rounds)
+		}
+		return runs
+	}
+	expected := []Range{{startRound + 40, startRound + 42}, {startRound + 1, startRound + 3}}
+	require.Equal(t, expected, findRuns(startRound+2))
+	require.Equal(t, expected[:1], findRuns(startRound+3))
+	clear(f.store.readNames)
+	require.Empty(t, findRuns(startRound+42))
+	require.NotContains(t, f.store.readNames, formatFileName(1))
 }

@@ -64,7 +64,7 @@ type anchorCounts struct{ unanchored, undecided atomic.Uint64 }
 func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Report, _ error) {
 	first, end, err := a.findFiles(ctx, options.Rounds)
 	if err == nil {
-		_, err = a.checkNoLaterFile(ctx)
+		err = a.checkNoLaterFile(ctx)
 	}
 	var previous *storedFile
 	if err == nil && first > 0 {
@@ -171,15 +171,15 @@ func (a *Archive) checkSuccessor(previous, file *storedFile, skipsBids bool) err
 	return file.checkCursor(a.chain, previous.cursor)
 }
 
-// checkNoLaterFile finds a gap behind an old head, and returns the result of listFiles. A running writer adds files, but leaves no gap.
-func (a *Archive) checkNoLaterFile(ctx context.Context) ([]uint64, error) {
+// checkNoLaterFile finds a gap behind an old head. A running writer adds files, but leaves no gap.
+func (a *Archive) checkNoLaterFile(ctx context.Context) error {
 	sequences, err := a.listFiles(ctx)
 	for sequence := a.fileCount; err == nil && len(sequences) > 0 && sequence <= sequences[len(sequences)-1]; sequence++ {
 		if _, err = a.openFile(ctx, sequence); errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("the archive has a gap before file %s: %w", formatFileName(sequences[len(sequences)-1]), err)
+			return fmt.Errorf("the archive has a gap before file %s: %w", formatFileName(sequences[len(sequences)-1]), err)
 		}
 	}
-	return sequences, err
+	return err
 }
 
 func (a *Archive) verifyFile(ctx context.Context, sequence uint64, skipsBids bool, counts *anchorCounts) (_ *storedFile, err error) {

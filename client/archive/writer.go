@@ -67,7 +67,6 @@ type Writer struct {
 	store retryingStore
 	// headVersion is the latest roster version in the stored head.
 	headVersion uint64
-	missing     []MissingFiles
 	// reportedFileCount is the file count at which the last file was reported as unreadable.
 	reportedFileCount uint64
 	// At most one of these is set. An encoded file stays until it is stored, so that a retry sends the same bytes.
@@ -95,13 +94,8 @@ func (a *Archive) NewWriter(ctx context.Context, options WriterOptions) (*Writer
 	if err != nil {
 		return nil, err
 	}
-	sequences, err := w.archive.checkNoLaterFile(ctx)
-	if err != nil {
+	if err := w.archive.checkNoLaterFile(ctx); err != nil {
 		return nil, err
-	}
-	w.missing = w.archive.findMissingFiles(ctx, sequences)
-	if a.isLastDamaged {
-		w.missing = append(w.missing, MissingFiles{a.last.Sequence, a.last.Sequence, Range{a.last.FirstRound, a.last.LastRound + 1}, true})
 	}
 	if err := cmp.Or(w.archive.loadCursor(ctx), w.archive.loadRecentFiles(ctx)); err != nil {
 		return nil, err

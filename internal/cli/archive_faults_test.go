@@ -18,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -187,4 +188,42 @@ func TestArchiveStaysEncryptedAfterACrashBeforeItsFirstFile(t *testing.T) {
 	c.requireFailure(run+" --count 1", "no recipient") // A standby must not learn this only at the takeover.
 	first.killProcess()
 	c.requireFailure(run+" --count 1", "no recipient")
+}
+
+func TestEveryStartHoldsTheRoundsOfADamagedFileUntilItIsRepaired(t *testing.T) {
+	t.Parallel()
+	c, directory := startServiceCluster(t, 0), t.TempDir()
+	run := "archive run --key service.key --file-duration 1ns --store file://" + directory
+	c.requireOutput(run + " --count 3")
+	repairFile := flipArchiveBit(t, directory, 1)
+	for range 2 {
+		c.requireOutput(run + " --count 1")
+		require.Contains(t, c.listConsumers(), "archive.refill")
+	}
+	knownbug.ExpectFailure(t, "a damaged file that is still in the store is not written again", func(t require.TestingT) {
+		_, err := devnettest.RunCommand(c.newCommand("archive verify --files-only --store file://"+directory), "")
+		require.NoError(t, err)
+	})
+	repairFile()
+	c.requireOutput(run + " --count 1")
+	require.NotContains(t, c.listConsumers(), "archive.refill")
+}
+
+func TestArchiverThatExitsForLostFilesHoldsTheirRounds(t *testing.T) {
+	t.Parallel()
+	c, directory := startServiceCluster(t, 0), t.TempDir()
+	run := "archive run --key service.key --file-duration 1ns --count 2 --store file://"
+	c.requireOutput(run + directory)
+	c.requireFailure(run+t.TempDir(), "the store is empty")
+	require.Contains(t, c.listConsumers(), "archive.refill")
+	c.requireOutput(run + directory)
+	require.NotContains(t, c.listConsumers(), "archive.refill")
+
+	require.NoError(t, os.Remove(filepath.Join(directory, archive.File{Sequence: 3}.GetName())))
+	c.requireFailure(run+directory+" --consumer other", "--ignore-head")
+	require.NotContains(t, c.listConsumers(), "other")
+	c.requireFailure(run+directory, "--ignore-head")
+	require.Contains(t, c.listConsumers(), "archive.refill")
+	c.requireOutput(run + directory + " --ignore-head")
+	require.NotContains(t, c.listConsumers(), "archive.refill")
 }

@@ -22,7 +22,7 @@ const (
 )
 
 // archiveRefill keeps the rounds that the archive's consumer has passed, but that the store has lost.
-// A consumer never moves back, so a second one holds them until they are archived again.
+// A consumer never moves back, so a second one holds them. Only a check of the store that finds every retained round removes it.
 type archiveRefill struct {
 	run     *archiveRun
 	service *serviceExchange
@@ -31,14 +31,13 @@ type archiveRefill struct {
 	position network.Round
 
 	mutex sync.Mutex
-	// isHolding is set until the second consumer is known to be absent. awaitsOperator keeps it until no file is missing,
-	// and hasDamagedFile for the whole run.
-	isHolding, awaitsOperator, hasDamagedFile bool
+	// isHolding is set until the second consumer is known to be absent. isComplete is set if the latest check has found no retained round missing.
+	isHolding, isComplete bool
 }
 
 func newArchiveRefill(run *archiveRun, service *serviceExchange, position network.Round) *archiveRefill {
 	name := run.consumerName[:min(len(run.consumerName), network.MaxConsumerNameSize-len(refillSuffix))] + refillSuffix
-	return &archiveRefill{run: run, service: service, name: name, position: position, isHolding: true}
+	return &archiveRefill{run: run, service: service, name: name, position: position}
 }
 
 // startRefills writes lost files again, once before it returns and then periodically.
@@ -61,8 +60,8 @@ func (r *archiveRefill) startRefills(leaseContext context.Context) (stop func())
 	}
 }
 
-// refillFiles returns the files that are still missing. isListed is false if it could not list the store.
-func (r *archiveRefill) refillFiles(ctx context.Context, flags storeFlags, options archive.WriterOptions, timeout time.Duration) (_ []archive.MissingFiles, isListed bool) {
+// refillFiles returns the archive, or nil if it could not open that.
+func (r *archiveRefill) refillFiles(ctx context.Context, flags storeFlags, options archive.WriterOptions, timeout time.Duration) *archive.Archive {
 	run := r.run
 	options.OnStored = func(file archive.File) {
 		printNote(run.command, "warning: the store had lost %s, with rounds %d to %d; they are archived again", file.GetName(), file.FirstRound, file.LastRound)
@@ -71,53 +70,92 @@ func (r *archiveRefill) refillFiles(ctx context.Context, flags storeFlags, optio
 	defer cancel()
 	opened, err := flags.openArchive(attemptContext, run.store, run.client.GetChain(), archive.Options{IgnoresDamagedLastFile: true})
 	if err != nil {
-		return nil, false // The writer reports that.
+		return nil // The writer reports that.
 	}
-	remaining, err := opened.RefillFiles(attemptContext, run.client, archiveOpener{r.service, func() bool { return false }}, options)
+	err = opened.RefillFiles(attemptContext, run.client, archiveOpener{r.service, func() bool { return false }}, options)
 	if err != nil && ctx.Err() == nil {
 		printNote(run.command, "warning: %v", err)
 	}
-	return remaining, err == nil || len(remaining) > 0
+	return opened
 }
 
 // refillAndHold keeps the rounds of the files that it could not write again.
 func (r *archiveRefill) refillAndHold(ctx context.Context, flags storeFlags, options archive.WriterOptions) {
-	if remaining, isListed := r.refillFiles(ctx, flags, options, refillInterval); isListed && ctx.Err() == nil {
-		r.holdMissingFiles(ctx, remaining, false)
+	if opened := r.refillFiles(ctx, flags, options, refillInterval); opened != nil {
+		checkContext, cancel := withTimeout(ctx, refillInterval)
+		defer cancel()
+		r.holdMissingFiles(checkContext, opened.FindMissingFiles, false)
 	}
 }
 
-// holdMissingFiles adds the second consumer if files are missing or isBehind is set, and returns that.
-func (r *archiveRefill) holdMissingFiles(ctx context.Context, missingFiles []archive.MissingFiles, isBehind bool) (held client.Consumer) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	command := r.run.command
-	if r.awaitsOperator = false; isBehind || len(missingFiles) > 0 {
-		r.isHolding = true
-		err := r.service.callWithRenewal(func(exchange *client.Exchange) (err error) {
-			held, err = exchange.AddConsumer(ctx, r.name, 0)
-			return err
-		})
-		if err != nil {
-			printNote(command, "warning: the rounds that the store lacks may expire: %v", err)
+// addConsumer returns the zero value after a failure.
+func (r *archiveRefill) addConsumer(ctx context.Context) (held client.Consumer) {
+	err := r.service.callWithRenewal(func(exchange *client.Exchange) (err error) {
+		held, err = exchange.AddConsumer(ctx, r.name, 0)
+		return err
+	})
+	if err != nil {
+		printNote(r.run.command, "warning: the rounds that the store lacks may expire: %v", err)
+	}
+	return held
+}
+
+// holdAfterFailure takes the error of a store in which the run cannot continue, and returns it. The store may have lost any round that the consumer has passed.
+func (r *archiveRefill) holdAfterFailure(storeErr error) error {
+	ctx, cancel := withTimeout(r.run.ctx, defaultTimeout)
+	defer cancel()
+	consumers, err := r.service.getExchange().ListConsumers(ctx)
+	if err != nil && r.run.ctx.Err() == nil {
+		printNote(r.run.command, "warning: the rounds that the store lacks may expire: %v", err)
+	}
+	for _, consumer := range consumers {
+		if consumer.Name == r.run.consumerName && consumer.NextRound > consumer.FirstRound && r.addConsumer(ctx).NextRound != 0 {
+			printNote(r.run.command, "warning: consumer %s keeps the retained rounds until a run finds them in the store, or you remove it", r.name)
 		}
 	}
+	return storeErr
+}
+
+// holdMissingFiles checks the store with findMissingFiles. It adds the second consumer if files are missing or isBehind is set, and returns that.
+func (r *archiveRefill) holdMissingFiles(ctx context.Context, findMissingFiles func(context.Context, network.Round) ([]archive.MissingFiles, error), isBehind bool) (held client.Consumer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var missingFiles []archive.MissingFiles
+	err := r.service.callWithRenewal(func(exchange *client.Exchange) error {
+		firstRetained, err := exchange.GetFirstRetainedRound(ctx)
+		if err == nil {
+			missingFiles, err = findMissingFiles(ctx, firstRetained)
+		}
+		return err
+	})
+	command := r.run.command
+	// Another run may have added the consumer.
+	if r.isHolding, r.isComplete = true, err == nil; ctx.Err() != nil {
+		return held
+	} else if err != nil {
+		printNote(command, "warning: check the store for lost files: %v", err)
+	}
+	if isBehind || len(missingFiles) > 0 {
+		held = r.addConsumer(ctx)
+	}
 	for _, missing := range missingFiles {
+		r.isComplete = r.isComplete && missing.Rounds.End <= held.NextRound
 		advice := "restore them, because the gateways no longer have their rounds"
 		if missing.Rounds.First >= held.NextRound {
-			r.awaitsOperator, advice = true, fmt.Sprintf("restore them, or move all later files away and give --ignore-head, "+
+			advice = fmt.Sprintf("restore them, or move all later files away and give --ignore-head, "+
 				"which archives their rounds again; then restart this command, which removes consumer %s", r.name)
 		} else if missing.Rounds.End > held.NextRound {
-			r.awaitsOperator, advice = true, fmt.Sprintf("restore them; the gateways have their rounds only from %d on, until consumer %s is removed", held.NextRound, r.name)
+			advice = fmt.Sprintf("restore them; the gateways have their rounds only from %d on, until consumer %s is removed", held.NextRound, r.name)
 		}
-		if missing.IsDamaged {
-			r.hasDamagedFile = missing.Rounds.End > held.NextRound
-			printNote(command, "warning: file %d, with rounds %d to %d, is damaged; restore it, or move it away once the next file is stored; then restart this command, "+
-				"which archives the rounds that the gateways still have again, and removes consumer %s", missing.FirstSequence, missing.Rounds.First, missing.Rounds.End-1, r.name)
+		if missing.Damage == nil {
+			printNote(command, "warning: the store lacks files %d to %d, with rounds %d to %d; %s",
+				missing.FirstSequence, missing.LastSequence, missing.Rounds.First, missing.Rounds.End-1, advice)
 			continue
+		} else if missing.Rounds.First >= held.NextRound {
+			advice = "restore them, or move them away once a later file is stored; then restart this command, which archives their rounds again and removes consumer " + r.name
 		}
-		printNote(command, "warning: the store lacks files %d to %d, with rounds %d to %d; %s",
-			missing.FirstSequence, missing.LastSequence, missing.Rounds.First, missing.Rounds.End-1, advice)
+		printNote(command, "warning: files %d to %d, with rounds %d to %d, are damaged: %v; %s",
+			missing.FirstSequence, missing.LastSequence, missing.Rounds.First, missing.Rounds.End-1, missing.Damage, advice)
 	}
 	return held
 }
@@ -125,7 +163,7 @@ func (r *archiveRefill) holdMissingFiles(ctx context.Context, missingFiles []arc
 // holdRounds fails if writer continues with a round that has expired.
 func (r *archiveRefill) holdRounds(writer *archive.Writer) error {
 	next, command := writer.GetNextRound(), r.run.command
-	held := r.holdMissingFiles(r.run.ctx, writer.GetMissingFiles(), next < r.position)
+	held := r.holdMissingFiles(r.run.ctx, writer.FindMissingFiles, next < r.position)
 	if next < held.NextRound {
 		return fmt.Errorf("the store lacks rounds %d to %d, which consumer %s has passed, and those before %d have expired; restore the last files, "+
 			"or start a new archive with another --store and --consumer, and then remove the consumers %[3]s and %[5]s", next, r.position-1, r.run.consumerName, held.NextRound, r.name)
@@ -143,7 +181,7 @@ func (r *archiveRefill) releaseRounds(next network.Round) {
 		return // The writer must not wait for holdMissingFiles. The next file repeats this call.
 	}
 	defer r.mutex.Unlock()
-	if !r.isHolding || r.awaitsOperator || r.hasDamagedFile || next < r.position {
+	if !r.isHolding || !r.isComplete || next < r.position {
 		return
 	}
 	ctx, cancel := withTimeout(r.run.ctx, defaultTimeout)

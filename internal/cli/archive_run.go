@@ -164,7 +164,7 @@ func (r *archiveRun) continueArchive(ctx context.Context, service *serviceExchan
 	defer stopRefills()
 	writer, err := r.openWriter(lease.GetNextRound(), start)
 	if err != nil {
-		return err
+		return refill.holdAfterFailure(err)
 	} else if err := refill.holdRounds(writer); err != nil {
 		return err
 	}
@@ -176,7 +176,7 @@ func (r *archiveRun) continueArchive(ctx context.Context, service *serviceExchan
 func (r *archiveRun) registerConsumer(service *serviceExchange) (start network.Round, _ error) {
 	existing, err := r.openExisting(r.store)
 	if err != nil {
-		return 0, err
+		return 0, newArchiveRefill(r, service, 0).holdAfterFailure(err)
 	} else if existing != nil {
 		if err := existing.CheckWriterOptions(r.options); err != nil {
 			return 0, err
