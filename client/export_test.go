@@ -32,3 +32,10 @@ func (c *Client) CountUnsettledBids() (count int) {
 	}
 	return count
 }
+
+// StepClockForward leaves the latest report of a trigger as it would be if the wall clock had been slow by step until now.
+func (c *Client) StepClockForward(step time.Duration) {
+	stepped := *c.triggers.latest.Load()
+	stepped.receivedAt, stepped.clockOffset = stepped.receivedAt.Round(0).Add(-step), stepped.clockOffset+step
+	c.triggers.latest.Store(&stepped)
+}

@@ -52,15 +52,22 @@ func (t *cutoffTracker) dropObservation(sentAt time.Time) {
 // and it rarely asks a gateway. A fault can still make the bid too late. Do not then seal its payload for a
 // later round without thought, because the first ciphertext becomes readable with its own round.
 func (c *Client) FindNextRound(ctx context.Context, delay time.Duration) (network.Round, error) {
-	o, err := c.fetchCutoffObservation(ctx)
-	if err != nil {
-		return 0, err
+	for {
+		o, err := c.fetchCutoffObservation(ctx)
+		if err != nil {
+			return 0, err
+		}
+		trigger := c.triggers.latest.Load()
+		latency := cmp.Or(c.latency.estimateHighLatency(), o.firstLatency)
+		storedAt := o.networkTime.Add(time.Since(o.receivedAt) + delay + latency + nextRoundSlack)
+		lastMissed := max(c.genesis.GetDueRound(storedAt.Add(max(o.cutoffMargin, c.triggers.sendMargin))),
+			o.CutoffRound, o.FirstScheduledRound-1, c.triggers.getLastDueRound(c.genesis))
+		// getLastDueRound takes a forward step of the wall clock for a suspension, and a session never returns to an earlier round.
+		if trigger.isCurrent() {
+			return lastMissed + 1, c.genesis.CheckRound(lastMissed + 1)
+		}
+		c.cutoffs.latest.CompareAndSwap(o, nil)
 	}
-	latency := cmp.Or(c.latency.estimateHighLatency(), o.firstLatency)
-	storedAt := o.networkTime.Add(time.Since(o.receivedAt) + delay + latency + nextRoundSlack)
-	lastMissed := max(c.genesis.GetDueRound(storedAt.Add(max(o.cutoffMargin, c.triggers.sendMargin))),
-		o.CutoffRound, o.FirstScheduledRound-1, c.triggers.getLastDueRound(c.genesis))
-	return lastMissed + 1, c.genesis.CheckRound(lastMissed + 1)
 }
 
 func (c *Client) fetchCutoffObservation(ctx context.Context) (*cutoffObservation, error) {
@@ -79,8 +86,8 @@ func (c *Client) fetchCutoffObservation(ctx context.Context) (*cutoffObservation
 	if err != nil {
 		return nil, err
 	}
-	now := time.Now()
-	o := &cutoffObservation{Progress: progress, receivedAt: now, networkTime: now.Add(c.triggers.latest.Load().clockOffset)}
+	now, trigger := time.Now(), c.triggers.latest.Load()
+	o := &cutoffObservation{Progress: progress, receivedAt: now, networkTime: trigger.receivedAt.Add(trigger.clockOffset + now.Sub(trigger.receivedAt))}
 	// A close and its offer cross the same links as a bid and its probe.
 	o.firstLatency = min(now.Sub(sentAt)+progress.neededMargin, maxFirstLatency)
 	// Otherwise Seal would fetch and verify the epoch after the round is selected. It reports any error.

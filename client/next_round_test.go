@@ -34,3 +34,11 @@ func TestNextRoundIsTheFirstWhoseCutoffFollowsTheDelay(t *testing.T) {
 	}
 	require.Less(t, queryCount.Load(), int32(callCount/4))
 }
+
+func TestNextRoundDoesNotFollowTheCorrectionOfASlowClock(t *testing.T) {
+	t.Parallel()
+	m, ctx := startMarginNetwork(t, 0, func(*tuvalov1.NodeStatus) {}), devnettest.NewContext(t)
+	before := check(m.client.FindNextRound(ctx, 0))
+	m.client.StepClockForward(24 * time.Hour)
+	require.Less(t, check(m.client.FindNextRound(ctx, 0)), before+network.Round(time.Hour/m.Genesis.GetPeriod()))
+}
