@@ -4,6 +4,7 @@ package outputfile
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -39,7 +40,7 @@ func Replace(path string, permissions fs.FileMode, write func(io.Writer) error) 
 }
 
 // Create writes a new file, and fails with fs.ErrExist if path exists. Unlike Save, it also excludes a writer on another machine,
-// because the file server decides about a hard link, whereas the lock of a directory is local to one mount.
+// because the file server decides about a hard link, whereas a lock may be local to one mount.
 func Create(ctx context.Context, path string, permissions fs.FileMode, write func(io.Writer) error) error {
 	err := writeFile(path, permissions, write, func(fresh *renameio.PendingFile) error {
 		if err := fresh.Sync(); err != nil {
@@ -61,33 +62,51 @@ func Create(ctx context.Context, path string, permissions fs.FileMode, write fun
 // Save writes a file. If path holds any bytes, decide chooses which contents stay, and its error becomes ErrConflict.
 func Save(ctx context.Context, path string, permissions fs.FileMode, write func(io.Writer) error, decide DecideFunc) error {
 	return writeFile(path, permissions, write, func(fresh *renameio.PendingFile) error {
-		// Sync before the lock, so that the writers of one directory do not wait for each other's disk writes.
+		// Sync before the lock, so that the writers of one path do not wait for each other's disk writes.
 		if err := fresh.Sync(); err != nil {
 			return err
 		}
-		// Any program can hold the lock of a directory, so only a replacement and a file system without this call wait for it.
+		// Only an existing file, and a file system without this call, need the lock.
 		if renameExclusively(fresh.Name(), path) == nil {
 			return nil
 		}
-		// Without the lock, two writers could both decide to replace the same contents.
-		lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
-		defer lock.Close()
-		if isLocked, _ := lock.TryLock(); !isLocked { // An error recurs below.
-			if replaces, err := compareWithSaved(ctx, path, fresh.File, decide); err != nil || !replaces {
-				return err
-			}
+		// Without the lock, two writers could both decide to replace the same contents. A file that is complete is saved also after ctx has ended.
+		unlock, err := lockPath(context.WithoutCancel(ctx), path)
+		if err != nil {
+			return fmt.Errorf("exclude other writers of %s: %w", path, err)
 		}
-		// A file that is complete is saved also after ctx has ended.
-		lockContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockTimeout)
-		defer cancel()
-		if _, err := lock.TryLockContext(lockContext, lockRetryInterval); err != nil {
-			return fmt.Errorf("lock the directory of %s: %w; if another program holds a flock on it, choose a new file name", path, err)
-		}
+		defer unlock()
 		if replaces, err := compareWithSaved(ctx, path, fresh.File, decide); err != nil || !replaces {
 			return err
 		}
 		return fresh.CloseAtomicallyReplace()
 	})
+}
+
+// lockPath locks a temporary file beside path. Other programs lock directories and output files, as "flock DIRECTORY COMMAND" does.
+func lockPath(ctx context.Context, path string) (unlock func(), _ error) {
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	// The name of path may already have the maximum length.
+	nameHash := sha256.Sum256([]byte(filepath.Base(path)))
+	lock := flock.New(filepath.Join(filepath.Dir(path), fmt.Sprintf(".tuvalo-%x.lock", nameHash[:8])), flock.SetFlag(os.O_CREATE|os.O_RDWR))
+	for {
+		if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
+			return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
+		}
+		locked, lockedErr := lock.Stat()
+		current, err := os.Stat(lock.Path())
+		if lockedErr == nil && err == nil && os.SameFile(locked, current) {
+			return func() {
+				_ = os.Remove(lock.Path()) // The next writer can use a leftover file.
+				_ = lock.Close()
+			}, nil
+		}
+		// The previous holder has removed the file that this call had opened.
+		if err := lock.Close(); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func compareWithSaved(ctx context.Context, path string, fresh *os.File, decide DecideFunc) (replaces bool, err error) {
