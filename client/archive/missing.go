@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -24,6 +25,9 @@ func (a *Archive) FindMissingFiles(ctx context.Context, firstRetained network.Ro
 	sequences, err := a.listFiles(ctx)
 	if err != nil {
 		return nil, err
+	} else if _, hasLast := slices.BinarySearch(sequences, a.fileCount-1); a.fileCount > 0 && !hasLast {
+		// A bare mount point and a proxy's page read as an empty listing.
+		return nil, fmt.Errorf("the store's listing lacks the last file, %s", a.last.GetName())
 	}
 	return append(a.findMissingFiles(ctx, sequences), a.findDamagedFiles(ctx, sequences, firstRetained)...), context.Cause(ctx)
 }

@@ -32,6 +32,8 @@ var errColdObject = errors.New("it is in cold storage")
 type bucketStore struct {
 	core           *minio.Core
 	bucket, prefix string
+	// listTimeout bounds the wait for each name of a listing.
+	listTimeout time.Duration
 }
 
 // openBucket takes credentials only from the environment and the AWS credentials file. It never asks for instance metadata.
@@ -59,7 +61,7 @@ func openBucket(location *url.URL) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("S3 endpoint %s: %w", endpoint.Host, err)
 	}
-	return &bucketStore{core, location.Host, strings.TrimLeft(strings.TrimRight(location.Path, "/")+"/", "/")}, nil
+	return &bucketStore{core, location.Host, strings.TrimLeft(strings.TrimRight(location.Path, "/")+"/", "/"), baseTransferTimeout}, nil
 }
 
 func (b *bucketStore) convertError(name string, err error) error {
@@ -122,6 +124,9 @@ func (b *bucketStore) ReadRange(ctx context.Context, name string, offset, size i
 		return nil, 0, b.convertError(name, err)
 	}
 	defer body.Close()
+	if strings.HasPrefix(info.ContentType, "text/html") {
+		return nil, 0, b.convertError(name, errors.New("the response has the type text/html, so it is a proxy's and not the S3 server's"))
+	}
 	// The size of a chunked response is -1.
 	buffer := bytes.NewBuffer(make([]byte, 0, max(min(info.Size, size), 0)+bytes.MinRead))
 	_, err = buffer.ReadFrom(io.LimitReader(body, size))
@@ -135,11 +140,16 @@ func (b *bucketStore) ReadRange(ctx context.Context, name string, offset, size i
 }
 
 func (b *bucketStore) ListNames(ctx context.Context, visit func(string)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(b.listTimeout, func() { cancel(fmt.Errorf("the listing has stalled for %s", b.listTimeout)) })
+	defer stalled.Stop()
 	for object := range b.core.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true}) {
 		if object.Err != nil {
-			return b.convertError("", object.Err)
+			return b.convertError("", cmp.Or(context.Cause(ctx), object.Err))
 		}
+		stalled.Reset(b.listTimeout)
 		visit(strings.TrimPrefix(object.Key, b.prefix))
 	}
-	return ctx.Err()
+	return b.convertError("", context.Cause(ctx))
 }

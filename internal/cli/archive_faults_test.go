@@ -153,6 +153,7 @@ func TestRunningArchiverHoldsTheRoundsOfFilesThatItCannotWriteAgain(t *testing.T
 	}
 	refill()
 	require.Contains(t, c.listConsumers(), "archive.refill")
+	knownbug.ExpectFailure(t, "over 16 missing files in a row are not written again", func(t require.TestingT) { require.FileExists(t, getPath(1)) })
 
 	require.NoError(t, os.Rename(backup, getPath(lostCount)))
 	refill()

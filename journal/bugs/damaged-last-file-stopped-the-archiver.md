@@ -9,7 +9,7 @@ A model-run tester found it, before a release. After one bit of the newest manif
 **At a start** the archiver still exited, because only that file had the last round and the auction cursor. The signed head now repeats those, so the archiver continues, and holds the file's rounds with its second consumer.
 Moving the file away automatically was rejected: the writer deletes nothing, and the damage may be a passing read error. The head grows by up to 80 kB for 10,000 pending auctions.
 
-**What remains.** The start still fails, with the remedies, if the head is from an earlier version or one file behind. A file that is damaged between its write and its read-back is retried until it is moved away.
+**What remains.** The start still fails, with the remedies, if the head is from an earlier version or one file behind (`archive.TestArchiveOpensWithADamagedLastFileThatItsHeadDoesNotCount`). No later file could name that file's hash or last round, so the writer would have to delete it. A file that is damaged between its write and its read-back is retried until it is moved away.
 
 Cost: a passing read error of the last file gives a needless warning.
 

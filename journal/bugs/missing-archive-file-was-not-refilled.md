@@ -17,7 +17,7 @@ A substitute that differed would make a query omit bids. So the substitutes stay
 
 **Cost.** A listing of the store every hour, and up to 16 files in memory. `verify` of earlier versions refuses the file after a substitute. Their queries read it like any other.
 
-**What remains.** A run of over 16 files, and a damaged file until the operator moves it away. Files of unequal length in one run can fail the comparison with a summary.
+**What remains.** A run of over 16 files, and a damaged file until the operator moves it away.
 
 **Tests.** `cli.TestArchiverWritesAMissingFileAgain`, which failed before, `archive.TestSubstitutesOfAnyRunOfFilesGiveTheSameAnswersAndAnotherHash` and `TestNoSubstituteContradictsALaterFile`.
 
@@ -32,7 +32,7 @@ A stored summary over that file then refused the substitute. Without one yet, th
 My first attempt asked only the former. The tester's script refused it, because a summary that was itself written again leaves some files unknown.
 None of that needs an identity, because the summaries have a tag for each auction's name. It also replaces the refusal of every substitute with auctions before a late one.
 
-**What remains.** Substitutes of one run continue each other, and their bounds can differ from the originals'. So a restore of only some originals among them breaks the chain, which `verify` reports. The guide now says to overwrite the substitutes too.
+The search of the summaries within a run was later [replaced by a record of each file](restore-over-substitutes-hid-bids.md).
 
 **Test.** `archive.TestSubstitutesLeaveACancellationInTheFileThatHadIt`, which failed before with both symptoms.
 

@@ -39,3 +39,8 @@ func TestFileIsSavedWhileAnotherProgramLocksItsDirectory(t *testing.T) {
 		require.Len(t, entries, 1, "the lock file is removed")
 	})
 }
+
+// Like autofs and squashfs, procfs cannot sync a directory.
+func TestMountPointMayHaveAParentThatCannotBeSynced(t *testing.T) {
+	require.NoError(t, CreateDirectory("/proc/sys"))
+}

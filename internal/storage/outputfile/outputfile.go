@@ -166,8 +166,8 @@ func CreateDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	// A directory can be writable although its parent cannot be opened.
-	if err := datadir.SyncDirectory(vfs.Default, parent); !errors.Is(err, fs.ErrPermission) {
+	// A directory can be writable although its parent cannot be opened, or is in a file system without fsync, such as autofs.
+	if err := datadir.SyncDirectory(vfs.Default, parent); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 		return err
 	}
 	return nil
