@@ -44,6 +44,8 @@ A node adds a committee to its peers only if the log names it. An unreleased loc
 - If V has a key in the log, it has voted on every record since, so there is one final record per index, and its auctions keep promise 9.2.
 - Otherwise a lying registry could hide a cancellation that the old committee has finished, and have V finish a lock in its place. V has no share of that key. An old keyper that applies V's record erases
   its sharing in the same step, and sends no share. So a cancelled auction stays closed.
+  The first version still let that keyper deal its sharing, so a lying registry could have left out the takeover's record and had the key reshared to V. A second reader found that, and
+  `TestLongTermShareIsNotDealtAfterSubstituteVotes` failed with it.
 - That step depends on the certificate and not on the record, so two nodes can differ in it until the takeover's record. No validation reads it.
 
 The consent is a line in the keyper's configuration, since 43 operators may need days and it must survive restarts.

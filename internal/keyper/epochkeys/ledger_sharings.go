@@ -67,7 +67,7 @@ func (l *Ledger) prepareResharing(task *Task, summary *peerpb.BoardSummary) bool
 		return false
 	}
 	index := slices.IndexFunc(l.sharings.Unshared, func(key auction.Key) bool { return key.Sharing.Record.Epoch == previous })
-	if index < 0 {
+	if index < 0 || l.sharings.IsHandoverVoid {
 		return false
 	}
 	task.Previous = l.sharings.Unshared[index].Sharing

@@ -72,3 +72,22 @@ func TestLongTermShareIsErasedOnlyAfterTheReleaseOfItsLastLock(t *testing.T) {
 	require.True(t, found)
 	require.Equal(t, []network.Epoch{auction.FirstEpoch}, erase(1))
 }
+
+// If the registry lies, the substitute votes may replace a cancellation that this keyper's committee has finished.
+func TestLongTermShareIsNotDealtAfterSubstituteVotes(t *testing.T) {
+	log, ledger := newSharingLedger(t)
+	keypers := slices.Concat([]networktest.Node{log.NewNode(network.RoleKeyper, 10)}, log.Keypers[1:])
+	log.ChangeRoster(3, keypers, log.Registries, log.Gateways)
+	endorsed, _ := log.GetEpoch(auction.FirstEpoch + 1).Board.GetEndorsedEpoch()
+	record := log.BuildRecord(3, func(draft *auction.Draft) error { return draft.AddSharing(endorsed) })
+	hash, latest := record.ComputeHash(log.Chain.ID), log.Chain.GetLatestRoster()
+	require.NoError(t, log.State.ApplyVerified(log.Chain, &auction.Certificate{
+		Record: *record, RegistryVersion: latest.Version, CommitteeVotes: networktest.SignVotes(keypers, 3, hash),
+		Substitute: &auction.Takeover{RosterVersion: latest.Version},
+	}))
+	sharings := log.State.GetSharings(0)
+	require.Len(t, sharings.Unshared, 1)
+	ledger.SetSharings(sharings)
+	board := &peerpb.BoardSummary{Epoch: uint64(auction.FirstEpoch + 9), RosterVersion: latest.Version, PreviousEpoch: uint64(auction.FirstEpoch)}
+	require.Empty(t, ledger.ListTasks(&peerpb.BoardHead{Sharings: []*peerpb.BoardSummary{board}}, log.Chain, 0))
+}

@@ -27,6 +27,8 @@ type Sharings struct {
 	// Committee is as State.GetCommittee, and Successor and Unshared are as State.GetHandover.
 	Committee, Successor *network.Roster
 	Unshared             []Key
+	// IsHandoverVoid is set if substitute votes have erased the sharings of Unshared. A takeover follows, and no keyper may deal them.
+	IsHandoverVoid bool
 	// LastEarlierLock is the last lock that names a sharing of other keypers than Successor's, or 0.
 	LastEarlierLock LockNumber
 	// Needed is in ascending order.
@@ -45,6 +47,7 @@ func (s *State) GetSharings(released LockNumber) *Sharings {
 	}
 	summary.Committee = s.GetCommittee()
 	summary.Successor, summary.Unshared = s.GetHandover()
+	summary.IsHandoverVoid = slices.ContainsFunc(summary.Unshared, func(key Key) bool { return s.IsErased(key.Sharing.Record.Epoch) })
 	lastLocks := map[network.Epoch]LockNumber{}
 	for _, key := range live {
 		lastLocks[key.Sharing.Record.Epoch] = 0
