@@ -39,7 +39,8 @@ A keyper queries the clocks during the whole backlog, as often as before at most
 With the first fix, neither of the two runs above had a `late_opened_at`.
 With the final one, none of three checked outages on separate machines had one.
 
-## Still open
+## Named markets
 
 A model-run tester stopped the default market's gateways, and left those of a named market up. In two runs, 1 and 3% of a backlog's proofs were then up to 1.5 and 1.8 s late, and none was early.
-Keypers count only the default market's reports. No fix was tried. `release.TestKeyperDatesABacklogSoonAfterAGatewayOfANamedMarketServesIt` is the expected failure.
+Keypers counted only the default market's reports. They now count every gateway's. Those of named markets report every 400 ms, because 512 of them at 150 ms would send each keyper 3,400 messages a second.
+`release.TestKeyperDatesABacklogSoonAfterAGatewayOfANamedMarketServesIt` failed with a date 1.88 s late, and now has 0.38 s, in virtual time.

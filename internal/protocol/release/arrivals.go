@@ -15,8 +15,11 @@ import (
 // minArrivalAge exempts the rounds that are served soon after their arrival.
 const minArrivalAge = 50 * time.Millisecond
 
-// A gateway reports its progress through a backlog once per reportInterval.
-const reportInterval = 150 * time.Millisecond
+// A gateway reports its progress through a backlog once per reportInterval. Those of named markets can be hundreds, and so take marketReportInterval.
+const (
+	reportInterval       = 150 * time.Millisecond
+	marketReportInterval = 400 * time.Millisecond
+)
 
 // Arrival states that the node had the valid releases of Rounds at Time, and of every earlier round that they wait for.
 // By then a gateway had also reported that it serves them.
@@ -56,7 +59,7 @@ func (m *Machine) recordServingReport(now time.Time, sender *peer) {
 	}
 	first := max(m.scheduled[0].First, m.erasedThrough+1)
 	held := sender.advertised.Intersect(roundset.New(first, m.trigger))
-	if len(held) == 0 || held[0].First != first || held[0].Last <= m.releasedThrough || !m.config.IsGateway(sender.identity) {
+	if len(held) == 0 || held[0].First != first || held[0].Last <= m.releasedThrough || !m.isAnyGateway(sender.identity) {
 		return
 	}
 	if len(a.reports) == 0 || held[0].Last > a.reports[len(a.reports)-1].last {
@@ -64,14 +67,21 @@ func (m *Machine) recordServingReport(now time.Time, sender *peer) {
 	}
 }
 
+func (m *Machine) isAnyGateway(node network.Identity) bool {
+	return m.config.IsGateway(node) || m.config.IsInNamedMarket(node)
+}
+
 // reportServedRounds sends the keypers a gateway's ranges sooner than its heartbeats would.
 func (m *Machine) reportServedRounds(now time.Time) {
-	a := &m.arrivals
-	if !a.needsReport || !m.isDue(now, a.reportedAt.Add(reportInterval)) {
+	a, interval := &m.arrivals, reportInterval
+	if a.needsReport && m.config.IsInNamedMarket(m.config.Self) {
+		interval = marketReportInterval
+	}
+	if !a.needsReport || !m.isDue(now, a.reportedAt.Add(interval)) {
 		return
 	}
 	a.needsReport, a.reportedAt = false, now
-	if m.config.IsLocks || !m.config.IsGateway(m.config.Self) {
+	if m.config.IsLocks || !m.isAnyGateway(m.config.Self) {
 		return
 	}
 	for _, target := range m.peers {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/releasetest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -18,8 +17,13 @@ const longBacklogRounds = 2500
 // startLongBacklog returns 16 keypers with a threshold of 11 and a gateway. Ten keypers have
 // their key shares of an outage, and the next returningCount start without theirs.
 func startLongBacklog(t *testing.T, returningCount int) (cluster *releasetest.Cluster, gateway *releasetest.Node) {
+	return startLongMarketBacklog(t, returningCount, 0)
+}
+
+// startLongMarketBacklog puts the gateway into a named market if namedCount is 1.
+func startLongMarketBacklog(t *testing.T, returningCount, namedCount int) (cluster *releasetest.Cluster, gateway *releasetest.Node) {
 	cluster = releasetest.NewCluster(t, releasetest.Options{
-		NodeCount: 17, GatewayCount: 1, WorkerCount: 1, EpochRounds: 36000, Period: time.Second, Seed: 1,
+		NodeCount: 17, GatewayCount: 1 - namedCount, MarketGatewayCount: namedCount, WorkerCount: 1, EpochRounds: 36000, Period: time.Second, Seed: 1,
 		GetCommittee: func(network.Epoch) (uint64, int, int, int) { return 0, 0, 16, 11 },
 	})
 	startBacklog(cluster, 10+returningCount, longBacklogRounds)
@@ -129,13 +133,11 @@ func TestKeyperDatesABacklogSoonAfterItIsServedAndNeverBefore(t *testing.T) {
 	}
 }
 
-// A keyper ignores the reports of a named market's gateway, which this gateway imitates by sending none.
 func TestKeyperDatesABacklogSoonAfterAGatewayOfANamedMarketServesIt(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := startLongBacklog(t, 2)
+	cluster, gateway := startLongMarketBacklog(t, 2, 1)
 	keyper, last := cluster.Nodes[1], cluster.Trigger
 	dates := recordDates(cluster, keyper)
-	gateway.EditMessage = func(message *release.Message) *release.Message { message.Held = nil; return message }
 	var servedAt []time.Time
 	gateway.OnOutput = func(*release.Output) {
 		for len(servedAt) <= int(gateway.Machine.GetReleasedThrough()) {
@@ -149,9 +151,7 @@ func TestKeyperDatesABacklogSoonAfterAGatewayOfANamedMarketServesIt(t *testing.T
 	for round := last - longBacklogRounds + 1; round <= last; round++ {
 		maxDelay = max(maxDelay, dates[round].Sub(servedAt[round]))
 	}
-	knownbug.ExpectFailure(t, "a backlog is dated late without a gateway of the default market", func(t require.TestingT) {
-		require.Less(t, maxDelay, time.Second)
-	})
+	require.Less(t, maxDelay, time.Second)
 }
 
 // The keypers hear the returning one at different times, and meanwhile triggers evict the rounds that they have not confirmed.
