@@ -98,8 +98,11 @@ func mergeObservations(previous, next *triggerObservation) *triggerObservation {
 }
 
 // isInconclusive reports whether o is stale and far behind the local clock. Either its trigger was
-// that late or the clock is fast, and only a current trigger can show which.
-func (o *triggerObservation) isInconclusive(genesis *network.Genesis) bool {
+// that late or the clock is fast, and only a current trigger can show which. If the caller selects a bid's round, any lead of that clock counts.
+func (o *triggerObservation) isInconclusive(genesis *network.Genesis, selectsRound bool) bool {
+	if selectsRound && !o.isOffsetApproximate {
+		return o.isStale && o.clockOffset < 0
+	}
 	return o.isStale && o.clockOffset <= -maxTriggerDelay-genesis.GetPeriod()
 }
 

@@ -174,6 +174,17 @@ func TestStaleTriggerFarBehindTheLocalClockDecidesNothing(t *testing.T) {
 	}
 }
 
+// The registry has paused, and the local clock is 3 s ahead of the nodes' time.
+func TestSlightlyFastClockDoesNotMoveARelativeRoundInAPause(t *testing.T) {
+	t.Parallel()
+	const lead = 3 * time.Second
+	ctx := devnettest.NewContext(t)
+	m := startMockNetwork(t, editAnswer(func(m *mockNetwork, answer *tuvalov1.GetStatusResponse) {
+		answer.Status.TriggerAgeMs = new(uint64((time.Since(m.Genesis.GetTriggerTime(7)) - lead).Milliseconds()))
+	}), 30)
+	require.EqualValues(t, 9, check(m.client.FindRoundAfter(ctx, 2)), "it must wait for the next current trigger")
+}
+
 func TestRelativeRoundWaitsForTheCutoffOfASlowGateway(t *testing.T) {
 	ctx := devnettest.NewContext(t)
 	m := startMockNetwork(t, func(ctx context.Context, m *mockNetwork, answer proto.Message) bool {

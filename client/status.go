@@ -104,7 +104,7 @@ func (c *Client) fetchProgress(ctx context.Context, cutoffWait time.Duration) (P
 	return progress, err
 }
 
-var errInconclusiveTrigger = errors.New("the nodes receive no triggers, and their last one is far behind the local clock")
+var errInconclusiveTrigger = errors.New("the nodes receive no triggers, and their last one is behind the local clock")
 
 // waitConclusiveProgress repeats the query until it shows which rounds are due. No bid is admitted without triggers anyway.
 func (c *Client) waitConclusiveProgress(ctx context.Context, cutoffWait time.Duration, requiresCutoff bool) (Progress, error) {
@@ -178,7 +178,7 @@ func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration, 
 	if err != nil {
 		return Progress{}, false, fmt.Errorf("get the current round: %w", err)
 	}
-	if isConclusive = !observation.isInconclusive(c.genesis); isConclusive {
+	if isConclusive = !observation.isInconclusive(c.genesis, requiresCutoff); isConclusive {
 		c.triggers.recordObservation(c.genesis, observation)
 	}
 	// Rounds have gone on closing while the first answer was compared with those of other nodes.

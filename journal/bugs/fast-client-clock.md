@@ -21,12 +21,15 @@ A stale trigger that is more than 3 s and one period behind the local clock deci
 
 Trusting the trigger's age instead would send bids after their key wherever a gateway has restarted in a partition and been given an old trigger.
 
+At first a clock that was fast by less than those 4 s still moved `+N` by that much during a pause. A call that selects a bid's round now waits at any lead beyond the tolerance, in both SDKs.
+`client.TestSlightlyFastClockDoesNotMoveARelativeRoundInAPause` and its TypeScript counterpart failed before. An older TypeScript test had demanded the round of the local clock in that state, and now demands the wait. With a correct clock and a timely last trigger, it still answers during a pause.
+
 A command that waits for a round asks for the progress once, and extends its limit by the clock's lead. TypeScript does so after 2.5 s of waiting.
 A client also asks before it takes an unanchored round for too old.
 
 ## Cost
 
-In such a state `+N`, and a bid that looks due, wait for the registry or the timeout. A clock that is fast by less than the 4 s can still move `+N` by that much during a pause.
+In such a state `+N`, and a bid that looks due, wait for the registry or the timeout.
 A command's query can delay its wait by 1 s.
 
 ## Tests

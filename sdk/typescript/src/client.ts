@@ -182,7 +182,7 @@ export class Client {
   async #findRoundAfter(offset: number, options: CallOptions | undefined, estimateDelayMs: (answer: TimedStatus) => number): Promise<number> {
     const cutoffWaitMs = Math.min(MAX_CUTOFF_WAIT_MS, (options?.timeoutMs ?? DEFAULT_TIMEOUT_MS) / 2);
     const query = async (scope: Scope) => this.#schedule.confirmTrigger(scope, await this.#schedule.fetchStatusWithCutoff(scope, cutoffWaitMs));
-    const fetchAnswer = (scope: Scope) => (offset > 0 ? this.#triggers.waitConclusiveStatus(scope, query) : this.#schedule.fetchTrigger(scope));
+    const fetchAnswer = (scope: Scope) => (offset > 0 ? this.#triggers.waitConclusiveStatus(scope, query, true) : this.#schedule.fetchTrigger(scope));
     const answer = await this.#run(options, (scope) => this.#getStatusBatcher(offset > 0, cutoffWaitMs).runQuery(scope, fetchAnswer));
     const { status } = answer;
     const cutoffRound = offset > 0 ? Math.max(this.#schedule.estimateCutoffRound(answer, this.#submitter.sendMarginMs, estimateDelayMs(answer)), this.#triggers.recordStatus(answer)) : 0;

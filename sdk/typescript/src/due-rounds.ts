@@ -92,15 +92,18 @@ export class TriggerTracker {
   /**
    * Repeats `query` while its answer is stale and far behind the local clock. Either that trigger was late or the clock
    * is fast, and only a current trigger can show which. No bid is admitted without triggers anyway.
+   * With `selectsRound`, any lead of the local clock counts, because it would move a bid's round.
    */
-  async waitConclusiveStatus(scope: Scope, query = this.fetchStatus): Promise<TimedStatus> {
+  async waitConclusiveStatus(scope: Scope, query = this.fetchStatus, selectsRound = false): Promise<TimedStatus> {
     for (let failureCount = 0; ; failureCount++) {
+      const startedAtMs = performance.now();
       const answer = await query(scope);
       const [{ triggeredRound, triggerAgeMs, problems }, { periodMs }] = [answer.status, this.genesis];
       const ageMs = Number(triggerAgeMs ?? periodMs);
       const isStale = triggerAgeMs === undefined ? problems.length > 0 : ageMs > periodMs + CLOCK_TOLERANCE_MS;
-      if (!isStale || Date.now() - this.genesis.getTriggerTimeMs(Number(triggeredRound)) - ageMs < MAX_TRIGGER_DELAY_MS + periodMs) return answer;
-      scope.recordFailure("the nodes", new Error("they receive no triggers, and their last one is far behind the local clock"));
+      const maxLeadMs = selectsRound && triggerAgeMs !== undefined ? CLOCK_TOLERANCE_MS + performance.now() - startedAtMs : MAX_TRIGGER_DELAY_MS + periodMs;
+      if (!isStale || Date.now() - this.genesis.getTriggerTimeMs(Number(triggeredRound)) - ageMs < maxLeadMs) return answer;
+      scope.recordFailure("the nodes", new Error("they receive no triggers, and their last one is behind the local clock"));
       await scope.sleep(getBackoffMs(failureCount));
     }
   }

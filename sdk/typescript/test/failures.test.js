@@ -306,7 +306,7 @@ test("a retry is not sent after its round has become due", async (context) => {
 
 test("a stale trigger does not overrule the local clock", async (context) => {
   const { client } = createTradingClient(context, 7, { triggeredRound: 2n, triggerAgeMs: BigInt(2 * genesis.period_ms) });
-  assert.equal(await client.findRoundAfter(1), 8);
+  await assert.rejects(client.findRoundAfter(1, { timeoutMs: 500 }), TimeoutError);
   await assert.rejects(client.submit(await client.seal(lateTrader, 7, "1")), NOT_SENT);
 });
 
@@ -321,6 +321,14 @@ test("a stale trigger far behind the local clock decides nothing", async (contex
   status.triggerAgeMs = 0n;
   await assert.rejects(client.submit(await client.seal(lateTrader, await round, "1")), { reason: "not_enrolled" });
   assert.equal(await round, 7);
+});
+
+test("a slightly fast clock does not move a relative round in a pause", async (context) => {
+  const status = { triggeredRound: 5n, triggerAgeMs: BigInt(genesis.period_ms + 400) };
+  const { client } = createTradingClient(context, 9, status);
+  await assert.rejects(client.findRoundAfter(1, { timeoutMs: 500 }), TimeoutError);
+  status.triggerAgeMs = 0n;
+  assert.equal(await client.findRoundAfter(2), 7);
 });
 
 test("one understated trigger age is not remembered as a fast clock", async (context) => {
