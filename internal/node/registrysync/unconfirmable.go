@@ -2,6 +2,7 @@ package registrysync
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -9,51 +10,67 @@ import (
 
 // The keypers can fetch a lost assignment from a returning node after a restored registry has read them. The registry then signs another,
 // and neither can be confirmed. A current registry node has every confirmed assignment, so the keypers' one has never reached a client.
-// A keyper therefore discards it, unless it may have issued a share that the registry's version would give to another epoch.
+// A keyper therefore discards it, if the registry's version gives each of its rounds the same epoch. Any share that the keyper has issued,
+// or issues until it has rolled back, is then one of that version too. It takes no further entry meanwhile (addEntry).
 
-// shareMargin is how far beyond the last trigger a keyper may issue shares before it has rolled back.
-const shareMargin = 2 * SurveyTimeout
+// maxComparedEntryCount bounds the reads of a keyper that has most of its schedule from relays, and so is not in such a conflict.
+const maxComparedEntryCount = 1024
 
 // refuteUnconfirmable refutes a keyper's relayed assignment if so many current registry nodes have replaced it that the rest is no majority.
 func (f *Follower) refuteUnconfirmable(ctx context.Context) {
-	confirmed := f.GetConfirmedMark()
-	if f.config.Role != network.RoleKeyper || !f.hasRelayedEntryBelow(f.GetEntryCount()) {
+	if f.config.Role != network.RoleKeyper || !f.hasRelayedEntryBelow(f.GetEntryCount()) ||
+		f.GetEntryCount() > f.GetConfirmedMark().EntryCount+maxComparedEntryCount {
 		return
 	}
-	roster, conflictCounts := f.GetChain().GetLatestRoster(), map[network.Assignment]int{}
+	var updates []*peerpb.ScheduleUpdate
 	// The head has no hashes, so a registry node answers although it contradicts this node's last entry.
-	for update := range f.fetchAssignments(ctx, roster.Registries, f.GetHead(), confirmed.EntryCount) {
-		if !update.GetIsCurrent() || update.GetHasRelayedEntries() {
-			continue
-		}
-		if own, found := f.findFirstConflict(update); found && f.store.relayed.contains(own) && f.keepsDueEpochs(update, own.FirstRound) {
-			if conflictCounts[own]++; len(roster.Registries)-conflictCounts[own] < roster.GetRegistryMajority() {
-				f.refuteAssignment(own)
+	for update := range f.fetchAssignments(ctx, f.GetChain().GetLatestRoster().Registries, f.GetHead(), f.GetConfirmedMark().EntryCount) {
+		if update.GetIsCurrent() && !update.GetHasRelayedEntries() {
+			if updates = append(updates, update); f.refuteReplaced(updates) {
 				return
 			}
 		}
 	}
 }
 
-// findFirstConflict returns this node's first assignment in whose place update has another.
-func (f *Follower) findFirstConflict(update *peerpb.ScheduleUpdate) (_ network.Assignment, found bool) {
-	for _, entry := range update.GetEntries() {
-		other := readAssignment(entry.GetAssignment())
-		if own, found := f.findLastAssignment(other.Index+1, true); !found || own != other {
-			return own, found
+// refuteReplaced takes the responses of current registry nodes, and reports whether it has refuted an assignment.
+// It refutes all that it can, because the keyper would fetch the others again after its rollback.
+func (f *Follower) refuteReplaced(updates []*peerpb.ScheduleUpdate) (hasRefuted bool) {
+	f.updateMutex.Lock()
+	defer f.updateMutex.Unlock()
+	roster, conflictCounts := f.GetChain().GetLatestRoster(), map[network.Assignment]int{}
+	for _, update := range updates {
+		conflicts := f.listConflicts(update)
+		if len(conflicts) == 0 || !f.store.relayed.contains(conflicts[0]) || !f.keepsEpochs(update, conflicts[0].FirstRound) {
+			continue
+		}
+		for _, own := range conflicts {
+			if conflictCounts[own]++; len(roster.Registries)-conflictCounts[own] < roster.GetRegistryMajority() {
+				f.refuteAssignment(own)
+				hasRefuted = true
+			}
 		}
 	}
-	return network.Assignment{}, false
+	return hasRefuted
 }
 
-// keepsDueEpochs reports whether update has this node's epoch for each round from first on that is due, or within shareMargin of that.
-func (f *Follower) keepsDueEpochs(update *peerpb.ScheduleUpdate, first network.Round) bool {
-	triggered := max(f.getTriggeredRound(), network.Round(update.GetHead().GetTriggeredRound()))
-	if triggered == 0 {
-		return false
+// listConflicts returns, in ascending order, this node's unconfirmed assignments whose index or first round update gives to another. There may be gaps between them.
+func (f *Follower) listConflicts(update *peerpb.ScheduleUpdate) (conflicts []network.Assignment) {
+	for count := f.GetConfirmedMark().EntryCount + 1; count <= f.GetEntryCount(); count++ {
+		own, found := f.findLastAssignment(count, true)
+		if found && slices.ContainsFunc(update.GetEntries(), func(entry *peerpb.ScheduleEntry) bool {
+			other := readAssignment(entry.GetAssignment())
+			return other != own && (other.Index == own.Index || other.Contains(own.FirstRound))
+		}) {
+			conflicts = append(conflicts, own)
+		}
 	}
+	return conflicts
+}
+
+// keepsEpochs reports whether update has this node's epoch for each of this node's rounds from first on.
+func (f *Follower) keepsEpochs(update *peerpb.ScheduleUpdate, first network.Round) bool {
 	_, last := f.GetScheduledRange()
-	last = min(last, triggered+1+network.Round(shareMargin/f.config.Chain.Genesis.GetPeriod()))
 	for _, entry := range update.GetEntries() {
 		for other := readAssignment(entry.GetAssignment()); first <= last && other.Contains(first); {
 			own, err := f.GetEntry(first)

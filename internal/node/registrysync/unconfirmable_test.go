@@ -15,7 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-func TestKeyperKeepsAnAssignmentWhoseDueRoundsWouldChangeTheirEpoch(t *testing.T) {
+func TestKeyperKeepsAnAssignmentWhoseRoundsWouldChangeTheirEpoch(t *testing.T) {
 	fixture := networktest.New(t, networktest.Options{Period: time.Second})
 	mesh := transporttest.NewCluster(t, transporttest.Node{Key: fixture.Gateways[0].Key, Role: network.RoleGateway}).Meshes[0]
 	follower := &Follower{config: NewConfig(&node.Runtime{Mesh: mesh, Metrics: prometheus.NewRegistry()}), heads: &heads{}}
@@ -25,23 +25,20 @@ func TestKeyperKeepsAnAssignmentWhoseDueRoundsWouldChangeTheirEpoch(t *testing.T
 	}
 	own := []*network.ScheduleEntry{{Assignment: newAssignment(100, 109, 1)}, {Assignment: newAssignment(110, 199, 2)}}
 	follower.view.Store(&view{chain: fixture.Chain, first: own[0], recent: own})
-	follower.triggers = newTriggers(follower)
 
 	for name, test := range map[string]struct {
-		triggeredRound uint64
-		other          network.SignedAssignment
-		expected       bool
+		others   []network.SignedAssignment
+		expected bool
 	}{
-		"no round is near":             {90, newAssignment(100, 150, 3), true},
-		"a round is within the margin": {95, newAssignment(100, 150, 3), false},
-		"no trigger is known":          {0, newAssignment(100, 150, 3), false},
-		"the same epoch":               {104, newAssignment(100, 150, 1), true},
-		"a later entry differs":        {105, newAssignment(100, 150, 1), false},
-		"the registry's ends earlier":  {104, newAssignment(100, 105, 1), false},
+		"other boundaries":            {[]network.SignedAssignment{newAssignment(100, 104, 1), newAssignment(105, 109, 1), newAssignment(110, 250, 2)}, true},
+		"another epoch":               {[]network.SignedAssignment{newAssignment(100, 250, 3)}, false},
+		"a later entry differs":       {[]network.SignedAssignment{newAssignment(100, 250, 1)}, false},
+		"the registry's ends earlier": {[]network.SignedAssignment{newAssignment(100, 109, 1), newAssignment(110, 198, 2)}, false},
 	} {
-		update := &peerpb.ScheduleUpdate{
-			Head: &peerpb.ScheduleHead{TriggeredRound: test.triggeredRound}, Entries: []*peerpb.ScheduleEntry{{Assignment: convert.EncodeAssignment(test.other)}},
+		update := &peerpb.ScheduleUpdate{}
+		for _, other := range test.others {
+			update.Entries = append(update.Entries, &peerpb.ScheduleEntry{Assignment: convert.EncodeAssignment(other)})
 		}
-		require.Equal(t, test.expected, follower.keepsDueEpochs(update, 100), name)
+		require.Equal(t, test.expected, follower.keepsEpochs(update, 100), name)
 	}
 }

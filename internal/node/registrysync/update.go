@@ -74,6 +74,9 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry, isRelayed
 	if f.store.relayed.lost[entry.Assignment.Assignment] {
 		return nil, fmt.Errorf("assignment %d was lost in a restore of the registry", entry.Assignment.Index)
 	}
+	if f.config.Role == network.RoleKeyper && f.store.relayed.containsFunc(func(_ network.Assignment, isRefuted bool) bool { return isRefuted }) {
+		return nil, fmt.Errorf("assignment %d arrived during a rollback, which would discard it after its shares", entry.Assignment.Index)
+	}
 	if next.first == nil {
 		if entry.Assignment.Index != 0 {
 			return nil, fmt.Errorf("assignment %d arrived before assignment 0", entry.Assignment.Index)
