@@ -172,7 +172,8 @@ func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 			if shutdown = nil; !r.startEvent().BeginShutdown() {
 				return errShutdown
 			}
-		case <-ticker.C:
+		case dueAt := <-ticker.C:
+			r.core.RecordWakeupDelay(time.Since(dueAt))
 			if heartbeatCount++; heartbeatCount%int(tickInterval/heartbeatInterval) == 0 {
 				r.startEvent().Tick(router.recentProposalBytes.Swap(0))
 			} else {

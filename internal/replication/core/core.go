@@ -211,6 +211,13 @@ func (c *Core) TakeOutput(now time.Time) (output Output) {
 	return output
 }
 
+// RecordWakeupDelay precedes Tick and CheckHeartbeat, with the time since that call was due.
+// The ticks alone could keep their phase to the work of short rounds.
+func (c *Core) RecordWakeupDelay(delay time.Duration) {
+	c.leadership.wakeupSum += delay
+	c.leadership.wakeupCount++
+}
+
 // Tick is due every election.TickInterval. This node has proposed proposedBytes since the last one.
 func (c *Core) Tick(proposedBytes uint64) {
 	v := &c.view
@@ -279,6 +286,7 @@ func (c *Core) tickLeader() {
 	default:
 		return
 	}
+	c.leadership.placement.RecordStepDown(c.view.Now)
 	c.AdvanceTerm(c.view.Term + 1)
 	// The followers may commit them, but this replica applies only what it has stored.
 	c.proposer.abandonProposals()

@@ -27,7 +27,10 @@ type leadership struct {
 	// canCampaign reports whether this replica could lead now.
 	canCampaign func() bool
 
-	placement election.Placement
+	// wakeupSum and wakeupCount cover the timer's expiries since the last tick.
+	wakeupSum   time.Duration
+	wakeupCount int
+	placement   election.Placement
 	// commitIndexes holds the commit index at each of the last ticks, oldest first.
 	commitIndexes [maxSuccessorLag / tickInterval]uint64
 }
@@ -51,15 +54,30 @@ func (l *leadership) getFarthestRoundTrip() (roundTrip time.Duration) {
 func (l *leadership) recordDelays(sample election.Delays) {
 	v := l.view
 	voters := v.Members.ListVoters()
-	var peerDelays []time.Duration
+	sample.Wakeup, l.wakeupSum, l.wakeupCount = l.wakeupSum/time.Duration(max(1, l.wakeupCount)), 0, 0
+	var peerDelays []election.PeerDelays
 	for _, voter := range voters {
 		// A voter that lags is idle, which would pass for fast.
 		if p := v.Peers.FindByRaftID(voter.GetRaftId()); v.Peers.IsLive(p) && p.Status.GetCanCampaign() &&
 			p.Status.GetLastIndex() >= min(v.Applied.GetIndex(), l.commitIndexes[0]) {
-			peerDelays = append(peerDelays, time.Duration(p.Status.GetDelay()))
+			peerDelays = append(peerDelays, l.getPeerDelays(p))
 		}
 	}
-	l.RecordDelays(v.Now, sample, peerDelays, len(voters))
+	l.RecordDelays(v.Now, sample, peerDelays, len(voters), v.IsLeader())
+	if v.IsLeader() {
+		l.RecordLeaderWakeup(v.Now, l.GetMeanDelays().Wakeup, true)
+	} else if leader := v.Peers.FindByRaftID(v.LeaderID); leader != nil {
+		l.RecordLeaderWakeup(v.Now, time.Duration(leader.Status.GetWakeupDelay()), false)
+	}
+}
+
+// getPeerDelays assumes that a peer which reports no wake-up delay has this replica's.
+func (l *leadership) getPeerDelays(p *peertable.Peer) election.PeerDelays {
+	delays := election.PeerDelays{Storage: time.Duration(p.Status.GetDelay()), Wakeup: l.GetMeanDelays().Wakeup}
+	if p.Status.WakeupDelay != nil {
+		delays.Wakeup = time.Duration(p.Status.GetWakeupDelay())
+	}
+	return delays
 }
 
 func (l *leadership) recordLateness(farthestRoundTrip time.Duration) {

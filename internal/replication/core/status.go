@@ -111,7 +111,11 @@ func listRecipients(v *recovery.View, access membership.Access) map[network.Iden
 
 func (c *Core) sendStatus(to network.Identity) {
 	v := &c.view
-	estimate := c.leadership.computeEstimate()
+	var estimate election.Estimate
+	if c.leadership.placement.AcceptsTransfer(v.Now) {
+		estimate = c.leadership.computeEstimate()
+	}
+	delays := c.leadership.GetMeanDelays()
 	status := &peerpb.ReplicationStatus{
 		RaftId:             v.RaftID,
 		Term:               v.Term,
@@ -136,7 +140,8 @@ func (c *Core) sendStatus(to network.Identity) {
 		ProposalRate:       c.leadership.placement.GetProposalRate(),
 		LeaderLatency:      int64(estimate.Latency),
 		ReachableRate:      estimate.ReachableRate,
-		Delay:              int64(c.leadership.GetDelay()),
+		Delay:              int64(delays.GetStorageDelay()),
+		WakeupDelay:        new(int64(delays.Wakeup)),
 		LossyRaftIds:       c.leadership.ListLossyPeers(),
 		IsFetchingCommands: c.monitor.isFetchingCommands(),
 		IsDiskStalled:      c.isDiskStalled(),

@@ -17,7 +17,7 @@
 //     normally has one candidate and takes one term.
 //   - A false suspicion doubles the timeout. Otherwise a message that takes longer
 //     than the timeout to transmit would depose every leader that sends it.
-//   - A leader is replaced for its disk or its links only if those of others are far
-//     better. Packet loss on all links raises the timeouts instead, and so causes an
+//   - A leader is replaced for its disk, its CPU time or its links only if those of
+//     others are far better. Packet loss on all links raises the timeouts instead, and so causes an
 //     election only if the leader's connections to a majority break or stall for maxLeaderTimeout.
 package election

@@ -75,6 +75,8 @@ type Placement struct {
 	betterSince map[uint64]time.Time
 	successorID uint64
 	attemptedAt time.Time
+	// steppedDownAt is when this replica last stepped down for being slow.
+	steppedDownAt time.Time
 }
 
 // RecordProposals reports the bytes that this replica has proposed in the last tick.
@@ -116,6 +118,14 @@ func (p *Placement) GetSuccessor(now time.Time) uint64 {
 
 // RecordTransfer reports an attempt to hand over.
 func (p *Placement) RecordTransfer(now time.Time) { p.attemptedAt = now }
+
+// RecordStepDown reports that this replica has given up the leadership for being slow.
+func (p *Placement) RecordStepDown(now time.Time) { p.steppedDownAt = now }
+
+// AcceptsTransfer reports whether this replica offers its estimate. One that was slow as the leader can look fast as a follower.
+func (p *Placement) AcceptsTransfer(now time.Time) bool {
+	return now.Sub(p.steppedDownAt) >= yieldRetryInterval
+}
 
 // RecordLeaderFailure allows another transfer at once. The election ignores the traffic,
 // so correcting its result is no oscillation.

@@ -410,6 +410,8 @@ type ReplicationStatus struct {
 	IsFetchingCommands bool `protobuf:"varint,75,opt,name=is_fetching_commands,json=isFetchingCommands,proto3" json:"is_fetching_commands,omitempty"`
 	// How many small files fit on the sender's disk before it is low on space. Earlier releases send 0.
 	FreeFileCount uint64 `protobuf:"varint,76,opt,name=free_file_count,json=freeFileCount,proto3" json:"free_file_count,omitempty"`
+	// The recent mean time that the sender's event loop waits to run, in nanoseconds. Earlier releases omit it.
+	WakeupDelay   *int64 `protobuf:"varint,77,opt,name=wakeup_delay,json=wakeupDelay,proto3,oneof" json:"wakeup_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +726,13 @@ func (x *ReplicationStatus) GetFreeFileCount() uint64 {
 	return 0
 }
 
+func (x *ReplicationStatus) GetWakeupDelay() int64 {
+	if x != nil && x.WakeupDelay != nil {
+		return *x.WakeupDelay
+	}
+	return 0
+}
+
 // What a snapshot's receiver holds. It is also the response to a chunk.
 type ReplicationSnapshotCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -974,7 +983,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\tterm_ends\x18\x06 \x03(\v2#.tuvalo.peer.v1.ReplicationPositionR\btermEnds\"?\n" +
 	"\x13ReplicationPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa1\v\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xda\v\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -1027,7 +1036,9 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\rmean_lateness\x18I \x01(\x03R\fmeanLateness\x12\x1b\n" +
 	"\tgap_count\x18J \x01(\x01R\bgapCount\x120\n" +
 	"\x14is_fetching_commands\x18K \x01(\bR\x12isFetchingCommands\x12&\n" +
-	"\x0ffree_file_count\x18L \x01(\x04R\rfreeFileCount\"\xa4\x02\n" +
+	"\x0ffree_file_count\x18L \x01(\x04R\rfreeFileCount\x12&\n" +
+	"\fwakeup_delay\x18M \x01(\x03H\x00R\vwakeupDelay\x88\x01\x01B\x0f\n" +
+	"\r_wakeup_delay\"\xa4\x02\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x19\n" +
 	"\bcopy_key\x18\x04 \x01(\fR\acopyKey\x12 \n" +
@@ -1098,6 +1109,7 @@ func file_tuvalo_peer_v1_replication_proto_init() {
 	if File_tuvalo_peer_v1_replication_proto != nil {
 		return
 	}
+	file_tuvalo_peer_v1_replication_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
