@@ -1,4 +1,5 @@
 // The BLS12-381 operations of sealing and of verifying a release.
+import { mulAddUnsafe } from "@noble/curves/abstract/curve.js";
 import type { Fp12 as GT } from "@noble/curves/abstract/tower.js";
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { bytesToNumberBE, concatBytes, equalBytes, randomBytes } from "@noble/curves/utils.js";
@@ -49,17 +50,38 @@ export function isAuctionKey(publicKey: Uint8Array, identity: Uint8Array, key: U
   return bls.longSignatures.verify(parseSignature("auction key", key), hashAuction(identity), parsePublicKey(publicKey));
 }
 
+function drawCoefficient(): bigint {
+  return bytesToNumberBE(randomBytes(16)) + 1n;
+}
+
 /**
  * Returns a function that checks a round key and the signature on `releaseDigest` with one pairing equation, on a random
  * combination of the two. The work that needs no release is done here, so it can precede the trigger.
  */
 export function prepareKeyCheck(publicKey: Uint8Array, round: number): (key: Uint8Array, releaseDigest: Uint8Array, signature: Uint8Array) => boolean {
-  const coefficient = bytesToNumberBE(randomBytes(16)) + 1n;
+  const coefficient = drawCoefficient();
   const [parsedKey, roundTerm] = [parsePublicKey(publicKey), hashRound(round).multiplyUnsafe(coefficient)];
   return (key, releaseDigest, signature) => {
     const signatures = parseSignature("round key", key).multiplyUnsafe(coefficient).add(parseSignature("signature", signature));
     return bls.longSignatures.verify(signatures, roundTerm.add(bls.longSignatures.hash(releaseDigest, RELEASE_TAG)), parsedKey);
   };
+}
+
+/** Checks the keys and signatures of several releases of one epoch with one pairing equation. Each has its own random coefficient. */
+export class KeyBatch {
+  readonly #signatures: G2[] = [];
+  readonly #messages: G2[] = [];
+
+  addRelease(round: number, key: Uint8Array, releaseDigest: Uint8Array, signature: Uint8Array): void {
+    this.#signatures.push(parseSignature("round key", key), parseSignature("signature", signature));
+    this.#messages.push(hashRound(round), bls.longSignatures.hash(releaseDigest, RELEASE_TAG));
+  }
+
+  isValid(publicKey: Uint8Array): boolean {
+    const coefficients = this.#messages.map(drawCoefficient);
+    const [signature, message] = [this.#signatures, this.#messages].map((points) => mulAddUnsafe(bls.G2.Point, points, coefficients));
+    return bls.longSignatures.verify(signature, message, parsePublicKey(publicKey));
+  }
 }
 
 // The comb of the Go package internal/crypto/curve. Let z be the absolute value of the curve parameter. Every scalar is a sum of

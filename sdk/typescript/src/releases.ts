@@ -2,15 +2,18 @@
 import { yieldToEventLoop } from "#fetch";
 import { getBackoffMs, Scope } from "./deadline.js";
 import { getMessage, VerificationError } from "./errors.js";
+import type { Release as WireRelease } from "./generated/tuvalo/v1/network_pb.js";
 import { clampTimeUntil, type Endpoint, HEDGE_DELAY_MS, MAX_HEDGE_WAIT_MS, type NodePool, RELEASE_ROLES } from "./nodes.js";
 import type { Schedule } from "./schedule.js";
-import { prepareVerifier, type Release } from "./statements.js";
+import { prepareVerifier, type Release, verifyReleases } from "./statements.js";
 
 /** A stream is replaced once its next release is this late. */
 const STALL_TIMEOUT_MS = 500;
 /** Bounds the wait for a stream's first release, which relies on the local clock. */
 const MAX_FIRST_WAIT_MS = 10_000;
 const COMPARED_NODE_COUNT = 3;
+/** The releases of a backlog share a pairing. A larger batch gains little, and blocks the event loop for longer. */
+const MAX_BATCH_SIZE = 8;
 
 /** Asks ever more nodes once `dueAtMs` has passed. */
 export async function fetchRelease(
@@ -67,12 +70,15 @@ export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope
   // from earlier arrivals, so that a wrong local clock affects only the first round.
   let dueAtMs = Math.max(genesis.getTriggerTimeMs(round), Date.now());
   let streamDueAtMs = Date.now() + clampTimeUntil(dueAtMs, MAX_FIRST_WAIT_MS);
-  const stream = readStreams(nodes, schedule, scope, () => round);
+  let progressCount = 0;
+  const stream = readStreams(nodes, schedule, scope, () => round, () => progressCount++);
   let streamed: Promise<IteratorResult<Release | undefined, never>> | undefined;
 
   const pollOverdueRelease = async (poll: Scope): Promise<Release> => {
     for (let delayMs = Math.max(streamDueAtMs + HEDGE_DELAY_MS - Date.now(), 0); ; delayMs = HEDGE_DELAY_MS) {
+      const earlierProgressCount = progressCount;
       await poll.sleep(delayMs);
+      if (progressCount > earlierProgressCount) continue; // The release has arrived, and its batch is being verified.
       const release = await fetchRelease(nodes, schedule, poll, round, dueAtMs).catch(() => undefined);
       if (release) return release;
     }
@@ -94,34 +100,68 @@ export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope
   for (; ; round++) yield await new Scope(scope.signal).run(receiveRelease);
 }
 
+/** A node sends each live release in its own message, so those of a reader that has fallen behind must be merged into batches. */
+async function* mergeArrivedMessages(messages: AsyncIterable<{ releases: WireRelease[] }>): AsyncGenerator<WireRelease[], void> {
+  const iterator = messages[Symbol.asyncIterator]();
+  let next = iterator.next();
+  for (let result = await next; !result.done; result = await next) {
+    const releases: WireRelease[] = [];
+    for (let arrived: IteratorResult<{ releases: WireRelease[] }> | void = result; arrived && !arrived.done; ) {
+      releases.push(...arrived.value.releases);
+      next = iterator.next();
+      // A failure is thrown by the next wait, after the releases before it.
+      const settled = next.catch(() => {});
+      arrived = releases.length < MAX_BATCH_SIZE && arrived.value.releases.length > 0 ? await Promise.race([settled, yieldToEventLoop()]) : undefined;
+    }
+    yield releases;
+  }
+}
+
 /**
  * Yields the verified releases of one node after another, and undefined whenever a stream fails, stalls or lies.
  * Each stream starts at `getNextRound()`. Of the rounds that polls have overtaken, only the last is yielded.
+ * `onProgress` is called between the releases of a batch.
  */
-async function* readStreams(nodes: NodePool, schedule: Schedule, scope: Scope, getNextRound: () => number): AsyncGenerator<Release | undefined, never> {
+async function* readStreams(
+  nodes: NodePool, schedule: Schedule, scope: Scope, getNextRound: () => number, onProgress: () => void,
+): AsyncGenerator<Release | undefined, never> {
   const { genesis } = nodes.chain;
+  const getBatchEntry = async (round: number) => {
+    onProgress();
+    await yieldToEventLoop();
+    return schedule.waitEntry(scope, round);
+  };
   for (let failureCount = 0; ; failureCount++) {
     let round = getNextRound();
     // Preparing before the wait for a round keeps a key change off the live path.
     const prepareRound = async () => prepareVerifier(nodes.chain, await schedule.waitEntry(scope, round), round);
-    let verifyRelease = await prepareRound();
+    let verifyRelease: ((release: WireRelease) => Release) | undefined = await prepareRound();
     const [endpoint] = nodes.listCandidates(RELEASE_ROLES, (await schedule.waitEntry(scope, round)).keypers);
     const stream = new Scope(scope.signal);
     // The timeout grows, so that a link slower than STALL_TIMEOUT_MS still makes progress.
     stream.setTimeout(clampTimeUntil(genesis.getTriggerTimeMs(round), MAX_FIRST_WAIT_MS) + STALL_TIMEOUT_MS * Math.min(failureCount + 1, 10));
     try {
-      for await (const { releases } of endpoint.rounds.watchRounds({ firstRound: BigInt(round) }, { signal: stream.signal })) {
-        for (const release of releases) {
-          stream.setTimeout(Infinity); // A slow consumer is no fault of the node.
+      for await (const releases of mergeArrivedMessages(endpoint.rounds.watchRounds({ firstRound: BigInt(round) }, { signal: stream.signal }))) {
+        if (releases.length === 0) continue;
+        stream.setTimeout(Infinity); // A slow consumer is no fault of the node.
+        for (const firstRound = round; round < firstRound + releases.length; verifyRelease = undefined) {
           scope.signal.throwIfAborted();
-          if (round + 1 >= getNextRound()) yield verifyRelease(release);
-          // A backlog arrives at once, and verifying it takes seconds.
-          await yieldToEventLoop();
-          failureCount = 0;
-          round++;
-          verifyRelease = await prepareRound();
-          stream.setTimeout(genesis.periodMs + STALL_TIMEOUT_MS);
+          if (round + 1 < getNextRound()) {
+            round++;
+            continue;
+          }
+          const batch = releases.slice(round - firstRound, round - firstRound + MAX_BATCH_SIZE);
+          for (const release of verifyRelease && batch.length === 1 ? [verifyRelease(batch[0])] : await verifyReleases(nodes.chain, getBatchEntry, round, batch)) {
+            scope.signal.throwIfAborted();
+            if (round + 1 >= getNextRound()) yield release;
+            // A backlog arrives at once, and verifying it takes seconds.
+            await yieldToEventLoop();
+            failureCount = 0;
+            round++;
+          }
         }
+        verifyRelease = await prepareRound();
+        stream.setTimeout(genesis.periodMs + STALL_TIMEOUT_MS);
       }
     } catch {
       // Whatever has failed, the next node continues.

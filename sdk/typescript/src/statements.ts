@@ -5,7 +5,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { BID_ID_SIZE } from "./bid.js";
 import type { Chain, ScheduleEntry } from "./chain.js";
-import { prepareKeyCheck } from "./curve.js";
+import { KeyBatch, prepareKeyCheck } from "./curve.js";
 import { decodeHex, type Digest, encodeHex, G2_SIZE, HASH_SIZE, IDENTITY_SIZE } from "./digest.js";
 import { verifySignature } from "./ed25519.js";
 import { getMessage, VerificationError } from "./errors.js";
@@ -91,20 +91,47 @@ export interface MerkleProof {
   leaves: { index: number; bidHash: string; path: string[] }[];
 }
 
+/** Checks all of a release but its key and signature, and returns the digest that it signs. */
+function parseRelease(chain: Chain, entry: ScheduleEntry, round: number, release: WireRelease | undefined) {
+  if (release?.round !== BigInt(round) || release.epoch !== BigInt(entry.epoch)) {
+    throw new VerificationError(`release is for round ${release?.round} of epoch ${release?.epoch}, expected round ${round} of epoch ${entry.epoch}`);
+  }
+  const { key, signature } = release;
+  const triggerTimeMs = chain.genesis.getTriggerTimeMs(round);
+  const digest = chain.startDigest("tuvalo/release/v1").addUint64(entry.epoch).addUint64(round).addUint64(triggerTimeMs).addFixed(key, G2_SIZE).sum();
+  const decoded: Release = { round, epoch: entry.epoch, triggerTime: new Date(triggerTimeMs), key: encodeHex(key), signature: encodeHex(signature) };
+  return { decoded, key, digest, signature };
+}
+
 /** Returns the function that verifies the release of `round`. Call it before the wait for that round: it does a quarter of the work. */
 export function prepareVerifier(chain: Chain, entry: ScheduleEntry, round: number): (release: WireRelease | undefined) => Release {
   const checkKey = prepareKeyCheck(entry.publicKey, round);
   return (release) => {
-    if (release?.round !== BigInt(round) || release.epoch !== BigInt(entry.epoch)) {
-      throw new VerificationError(`release is for round ${release?.round} of epoch ${release?.epoch}, expected round ${round} of epoch ${entry.epoch}`);
-    }
-    const triggerTimeMs = chain.genesis.getTriggerTimeMs(round);
-    const digest = chain.startDigest("tuvalo/release/v1").addUint64(entry.epoch).addUint64(round).addUint64(triggerTimeMs).addFixed(release.key, G2_SIZE);
-    if (!checkKey(release.key, digest.sum(), release.signature)) {
+    const { decoded, key, digest, signature } = parseRelease(chain, entry, round, release);
+    if (!checkKey(key, digest, signature)) {
       throw new VerificationError(`round ${round}: the key or the signature does not verify under the public key of epoch ${entry.epoch}`);
     }
-    return { round, epoch: entry.epoch, triggerTime: new Date(triggerTimeMs), key: encodeHex(release.key), signature: encodeHex(release.signature) };
+    return decoded;
   };
+}
+
+/**
+ * Verifies the releases of consecutive rounds from `firstRound`, up to the end of that round's epoch, and returns those.
+ * `getEntry` is called before the work on each release, so that it can also let the event loop run.
+ */
+export async function verifyReleases(chain: Chain, getEntry: (round: number) => Promise<ScheduleEntry>, firstRound: number, releases: WireRelease[]): Promise<Release[]> {
+  const [batch, firstEntry, verified] = [new KeyBatch(), await getEntry(firstRound), [] as Release[]];
+  for (const [index, release] of releases.entries()) {
+    const round = firstRound + index;
+    if (index > 0 && (release.epoch !== releases[0].epoch || (await getEntry(round)).epoch !== firstEntry.epoch)) break;
+    const { decoded, key, digest, signature } = parseRelease(chain, firstEntry, round, release);
+    batch.addRelease(round, key, digest, signature);
+    verified.push(decoded);
+  }
+  if (!batch.isValid(firstEntry.publicKey)) {
+    throw new VerificationError(`${verified.length} rounds from ${firstRound}: a key or a signature does not verify under the public key of epoch ${firstEntry.epoch}`);
+  }
+  return verified;
 }
 
 function decodeGatewaySignature({ gateway, rosterVersion, signature }: wire.Receipt | wire.BidRoot): GatewaySignature {
