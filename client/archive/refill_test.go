@@ -12,6 +12,7 @@ import (
 
 	rules "github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -248,4 +249,21 @@ func TestQueryOfFilesFromTwoWritersFailsOrIsComplete(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Nothing states the round at which one of two lost files of an earlier version has ended.
+func TestRefillDoesNotGuessTheBoundsOfAnEarlierVersionsFiles(t *testing.T) {
+	f := newFixture(t, false)
+	entries := f.listEntries(8)
+	writer := requireValue(Create(t.Context(), f.store, startRound, f.options))
+	for _, next := range entries {
+		writer.archive.recentFiles = nil
+		require.NoError(t, writer.addRound(t.Context(), roundEntries{round: next}))
+	}
+	delete(f.store.objects, formatFileName(1))
+	require.NoError(t, f.refillStore(f.store.cloneStore(), entries))
+	delete(f.store.objects, formatFileName(2))
+	err := f.refillStore(f.store, entries)
+	knownbug.ExpectFailure(t, "two adjacent files of an earlier version are not written again", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "earlier version")
 }
