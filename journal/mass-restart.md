@@ -80,3 +80,15 @@ now start 30 ms apart instead of 15, and a starting keyper computes 4 key shares
 | Time that the virtual CPUs waited for the host | 211 s | 16 s | 4 s |
 
 The bound held on a quiet host and was missed on a contended one, where the machine has no spare threads for twenty starting processes.
+
+## After the faster first share
+
+Three alternating runs on 32 idle cores with AVX2, before and after [the change of the thread priority](bugs/low-priority-threads-paused-their-node.md). No run refused a bid or broke a promise.
+
+| Version | Restart p99 and its bound, ms | Live after, ms |
+|---|---|---|
+| Niceness +10 | 93/99, 88/101, **96/79** | 1,056, 848, 674 |
+| No niceness | 71/91, **99/98**, **159/115** | 810, 725, 848 |
+
+The 2 s to the first share now have a second of slack. The p99 is the second worst of 100 rounds, and the worst are those 100 to 400 ms after the restart, when the keypers use 16 cores instead of 10.
+A release then needs 43 of only 44 keypers. That phase was not profiled again. Not tried: pausing the derivation of the first secret share around triggers while the network releases without that keyper.

@@ -6,7 +6,7 @@ Found by a model-run tester in `quorum-outage-extensions`, which refused up to 8
 
 All runs had 32 idle cores with AVX2 for the 74 nodes, the load and the exchange's client.
 
-**Wrong guess.** The refusals were thought to be `UNSCHEDULED`. In twelve runs none was: all were `GATEWAY_LOAD`.
+**Wrong guess.** The refusals were thought to be `UNSCHEDULED`. In eighteen runs none was: all were `GATEWAY_LOAD`.
 
 1. **The key change.** A DKG took 2.5 to 4.8 s under the load, and the next began a second later. The schedule reached only 2.5 s ahead, so often no new epoch was waiting when the outage began.
 2. **Late bids, from 70 to 78 s.** The generator seals for rounds up to 2.3 s ahead, and sent up to a second late once the keypers returned. That ended with the longer horizon, so it had been waiting for the extensions.
@@ -17,6 +17,15 @@ All runs had 32 idle cores with AVX2 for the 74 nodes, the load and the exchange
 
 The schedule reaches at least 100 ms per keyper ahead, which is 6.4 s for 64. Longer epochs are not affected. The bound depends only on the genesis:
 one that follows the measured time of a DKG would keep a restored registry from repeating the extensions that it has lost.
+
+Three alternating runs, with the [new thread priority](low-priority-threads-paused-their-node.md):
+
+| Version | Key changes in the outage | Refused | Too late | Backlog released after | Opened after |
+|---|---|---|---|---|---|
+| a511500d | 1, 1, 1 | 18,619; 9,255; 15,556 | 40,431; 35,006; 47,498 | 2,455; 1,904; 2,123 ms | 20.0, 14.9, 13.9 s |
+| With the fix | 2, 2, 1 | 15,192; 2,831; 20,561 | 35,301; 21,699; 39,217 | **3,143**; 2,046; 2,949 ms | 9.5, 11.0, 11.3 s |
+
+The key change was missing in 3 of 12 runs with the short horizon, and in none of 6 with the long one. The run that released late waited 43 CPU-seconds for its host, and had 323 late releases.
 
 ## What failed
 
@@ -29,6 +38,8 @@ The commits "Leave a backlog's pairings only idle cores" and "Let a backlog's pa
 | No niceness, 6.9 s, and the limit | 715; 0; 118 | 29,936; 20,230; 6,366 | 41,782; 29,052; 21,494 | 26.0, 19.0, 16.5 s |
 
 The limit protected the bids until the 21 keypers returned. But the backlog then still ran, and more were refused in all. One of its runs also missed the 3 s of the releases by 52 ms.
+
+Not tried: postponing a DKG while the gateways shed bids, and making a returning keyper's catch-up cheaper. Neither phase was profiled. The scenario has not run on separate machines or with AVX-512.
 
 ## Test
 
