@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
+
+const manifestPrefix, optionsPrefix = "MANIFEST-", "OPTIONS-"
 
 // pebbleFS lets a state database fail without ending the process or damaging
 // itself. Pebble expects its process to exit on a fatal error. When it does not,
@@ -77,6 +80,10 @@ func (f pebbleFS) Remove(path string) error {
 }
 
 func (f pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(f.PathBase(path), optionsPrefix) {
+		// Pebble reads this file only to compare options that no version has changed, and it has neither a checksum nor parity.
+		return vfs.NewMem().Create("empty", vfs.WriteCategoryUnspecified)
+	}
 	file, err := f.FS.Open(path, options...)
 	if err != nil {
 		return nil, err
@@ -110,7 +117,14 @@ func (f pebbleFile) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (f pebbleFile) Sync() error { return f.fileSystem.runWrite(f.File.Sync) }
+// Sync writes the parity of the manifest that each start creates, before the marker makes the whole state depend on it.
+func (f pebbleFile) Sync() error {
+	state := f.fileSystem.state
+	if err := f.fileSystem.runWrite(f.File.Sync); err != nil || state.isOpen.Load() || !strings.HasPrefix(f.name, manifestPrefix) {
+		return err
+	}
+	return f.fileSystem.runWrite(func() error { return state.parity.ProtectFile(f.name) })
+}
 
 // Close writes the parity, so a table has it before the manifest names that table.
 func (f pebbleFile) Close() error {

@@ -1,12 +1,15 @@
 package nodesim
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simdisk"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/nodesim/simnet"
@@ -61,6 +64,7 @@ var fixedPlans = map[string]func(*simulation, *step){
 		s.changeAllLinks(current, func(link *simnet.Link) { link.LossRate = maxConnectedLossRate })
 	},
 	"gateways-without-keypers": (*simulation).partitionGatewaysFromKeypers,
+	"damaged-new-manifests":    (*simulation).damageNewManifests,
 }
 
 // dropRaftLanes drops the connections between the gateways, except the first that each has dialled to each other, which is the live lane.
@@ -95,6 +99,21 @@ func (s *simulation) restoreBeforeDecision(current *step) {
 	s.replaceDisks(current, targets, func(member *machine) string {
 		member.disk = snapshots[member]
 		return "restored"
+	})
+}
+
+// damageNewManifests cuts the gateways' power just after a start, and flips a bit in each manifest. Seed 1918 did so at commit 45df69ae.
+func (s *simulation) damageNewManifests(current *step) {
+	gateways := s.cluster.markets[0].listMembers()
+	gateways.powerOff(current.random)
+	gateways.start()
+	time.Sleep(100 * time.Millisecond)
+	current.duration = minReplacementDuration
+	s.replaceDisks(current, gateways, func(member *machine) string {
+		paths := member.disk.DamageFiles(simdisk.FlippedBit, func(path string, _, _ int64) bool {
+			return strings.Contains(path, "/MANIFEST-") && !strings.HasSuffix(path, parity.Suffix)
+		})
+		return fmt.Sprintf("with a flipped bit in %d manifests", len(paths))
 	})
 }
 
