@@ -103,3 +103,43 @@ The protocol simulation remains too. Its liars, and its checks of shares, erasur
 
 **The question for borrowed machines:** which failures appear at a rate of one in several hundred seeds? 3,000 seeds cost about 25 core-hours. The development machine's idle cycles ran 600 in half an hour, and slowed
 every other test beside them. The seeds are independent, so 64 borrowed cores answer it in 25 minutes.
+
+### The seeds that reported a loss or a wrong answer
+
+Eleven of the seeds 1000 to 1999 at commit 45df69ae reported a lost bid, a wrong answer or a wrong mark, or crashed. None had lost a bid without a mark.
+One showed a product bug. For the other ten, the correction of the harness was applied to that commit, and the seed was replayed.
+Each replay had the original's events, line for line, except that of seed 1651 from the operator's first new command on.
+
+| Seeds | Report | Cause | Correction |
+|---|---|---|---|
+| 1118, 1509, 1668, 1691, 1770 | `unnecessary_mark`, `lost_bid` | The SDK's separate opening of a held round had the node name "the SDK". No recovery lists that as lost, so it counted as a survivor that had closed the round | It has no node |
+| 1467 | `invalid_mark`, `lost_bid`, `wrong_refusal`, `unnecessary_mark` | The gateways recovered by themselves, and a further loss overwrote the start of that recovery before a poll saw its generation | The generation's number tells which loss it followed |
+| 1580, 1779 | `anchor_mismatch` | A recovery lost the anchored bids and marked their round. A later one brought them and the anchor back from an older backup | A marked opening must match an anchor that its own generation has served |
+| 1230 | `opening_changed`, `root_changed`, `wrong_inclusion`, `early_expiry` | [Below](#an-opening-across-a-recovery) | An opening belongs to a generation of its call's interval |
+| 1651 | A crash of the simulation | [Below](#a-map-of-tombstones) | The overlay rebuilds the table, and the operator follows the command's advice |
+| 1918 | `no_recovery`, `lost_bid` | [A new manifest had no parity](bugs/state-files-without-parity.md) | Fixed in the product |
+
+#### An opening across a recovery
+
+In seed 1230 a first recovery served for 55 ms, and then both groups were restored again. The SDK's stream read round 34 in that time, with one bid and a mark, and held it behind round 33.
+It delivered both after the second recovery, whose round 34 was empty and marked. The checker took the time of delivery for the time of reading, and saw one generation give two answers.
+
+The product is right. Both answers were marked, and [invariant 3](../docs/design/generations.md#invariants) binds the gateways of one generation, not a call that spans two.
+
+The checker now gives such a call an interval, from the later of its start and the round's cutoff to its delivery. The opening belongs to the latest generation of that interval
+that has served no other marked root of the round. Every rule of that generation applies to it, so it must still hold each bid that any later generation has acknowledged.
+
+| Rejected without being built | Why |
+|---|---|
+| Excuse every change of a marked round | It hides two gateways of one generation that disagree |
+| Always choose the interval's first generation | It reports a mark before any recovery, and compares no later answer with the opening |
+| Record when the SDK has read the round | Only a new field of the SDK could tell |
+
+#### A map of tombstones
+
+The overlay gives all pointer keys of a map one hash, so a table cannot be split, and it stopped the run at 7,168 keys. In seed 1651 that map was `http.Transport`'s of the running requests.
+The first guess was that the SDK leaks requests in a long outage. A dump of all goroutines showed one request in that transport.
+Go draws a new seed whenever a map is empty, and its fast path for pointer keys prunes no tombstones. Each burst of requests so left a chain of them elsewhere in the table.
+
+The outage was long because the only gateway that was not restored had truncated history files. `status` advised `admin recover`, which rightly asked for `--discard-lost-rounds`, and the simulated operator read only `status`.
+It now follows that error, but only if a majority has lost its data and the simulation has damaged a history segment of that market.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,7 +40,12 @@ func (s *simulation) followAdvice(selected *group) {
 		case flag == discardLostRoundsFlag && selected.loss == nil:
 			// A majority has the rounds, so the node must get them without an operator.
 		default:
-			s.recoverGroup(target, flag)
+			// Only the command finds out that a damaged survivor lacks rounds. Without such damage, its refusal is wrong.
+			err := s.recoverGroup(target, flag)
+			isDamaged := slices.ContainsFunc(selected.listMembers(), func(member *machine) bool { return len(member.damagedSegments) > 0 })
+			if flag == "" && selected.loss != nil && isDamaged && strings.Contains(fmt.Sprint(err), "pass "+discardLostRoundsFlag) {
+				_ = s.recoverGroup(target, discardLostRoundsFlag) // The next advice follows a failure.
+			}
 		}
 	}
 }
@@ -69,7 +75,7 @@ func (s *simulation) runAdminCommand(target *machine, command string, call func(
 	return err
 }
 
-func (s *simulation) recoverGroup(target *machine, flag string) {
+func (s *simulation) recoverGroup(target *machine, flag string) error {
 	selected := target.group
 	if selected.role == network.RoleGateway && selected.loss != nil {
 		s.recordHeldProofs(cmp.Or(selected.market, network.DefaultMarketName))
@@ -94,13 +100,14 @@ func (s *simulation) recoverGroup(target *machine, flag string) {
 	if err == nil && loss == nil && selected.loss == nil {
 		s.reportViolation("unnecessary_recovery", "%s has recovered the %s, although a majority had its data", target.Name, selected.name)
 	}
+	return err
 }
 
 // requestRecoveries tries a recovery at random nodes, whatever their status advises. A node must refuse one that would lose data.
 func (s *simulation) requestRecoveries(current *step) {
 	selected := drawElement(current.random, s.cluster.registry, s.drawMarket(current))
 	for _, target := range selected.listMembers().shuffle(current.random) {
-		go s.recoverGroup(target, "")
+		go func() { _ = s.recoverGroup(target, "") }() // Most nodes refuse.
 		time.Sleep(current.duration / 8)
 	}
 }

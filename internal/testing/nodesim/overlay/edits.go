@@ -56,7 +56,7 @@ var edits = []edit{
 	insertAfter("runtime/rand.go", "func rand() uint64 {", "return simulationMix(^simulation.randomState)"),
 	{pattern: "internal/runtime/maps/*.go", old: "typ.Hasher(", new: "simulationHash(typ, ", isRepeated: true},
 	{pattern: "internal/runtime/maps/table.go", old: "const maxTableCapacity = 1024", new: "const maxTableCapacity = 8192"},
-	insertBefore("internal/runtime/maps/table.go", "t.split(typ, m)", "simulationCheckSplit(typ);"),
+	insertBefore("internal/runtime/maps/table.go", "t.split(typ, m)", "if simulationRebuildTable(t, typ, m) { return };"),
 	// A select starts the timers of its channels in the order of their sort keys.
 	insertAfter("runtime/chan.go", "elemsize uint16", "; serial uintptr"),
 	insertAfter("runtime/chan.go", "c.elemtype = elem", "; simulation.channelCount++; c.serial = simulation.channelCount"),
