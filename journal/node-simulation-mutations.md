@@ -87,3 +87,81 @@ But three of the 12 failed unmutated, and two mutated runs reported `late_opened
 - [An old trigger with the age 0](bugs/bids-sent-after-their-key.md#an-old-trigger-with-the-age-0) made the SDK send bids after their key. Its seed passed with the fix.
 - After the loss of a registry majority, `GetAssignment` answered the final `out_of_range` for a round whose assignment a client had seen, in 2 of 24 seeds. Its probe [counted registry nodes that were not current](bugs/restored-registry-denied-rounds.md).
   For the counts above, `assignment_denied` ignored denials during such a loss.
+
+## Removing the checks' excuses
+
+The node simulation counted a node as down at 30 ms per fsync, 1% loss, 50 ms of delay, any rate limit or any partial partition. A dropped connection suspended all deadlines for 4 s.
+No promise has those conditions. The checker had six similar excuses.
+
+### When a deadline applies
+
+| Option | Verdict |
+|---|---|
+| No bounds at all | Impossible: no close commits within 3 s over a link of 2 s, or on disks of 5 s |
+| Raise the limits per node | A partial partition still takes all its targets out, although their other links work |
+| Bounds per pair of hosts, and a search for any connected quorums | Chosen. [Testing](../docs/design/testing.md#node-simulation) has the bounds |
+
+A rate limit counts only while a segment waits for it. A release needs no timely disk at all: with fsyncs of 5 s at every keyper, or at every registry node, it took 20 ms.
+With every disk at the bound of 250 ms a round opened in 0.8 s, with every link at 150 ms in 0.6 s, and with 5% loss everywhere in 0.6 s.
+
+The first version gave a dropped connection no allowance. One seed then dropped those of the gateways, the clients and the registry within 3 s, and each cost its own detection.
+A drop now restarts the deadline, as an outage without length.
+
+### The checker
+
+| Rule | Before | Now |
+|---|---|---|
+| A backlog's release | 10 s for ten minutes at 100 ms | 3 s at any period |
+| A refusal as unscheduled | In any outage, and for an epoch after it | Without a registry leader or 22 keypers, and for 3 s |
+| A round behind a large one | That round's deadline | Also its own, which the recorder checks with `OpenRound` |
+| An undecided round | Excused by any later restart of a registry majority | Only by one before the round should have been decided, or with a recovery of the gateways |
+| A late `opened_at` | Any size, if an outage overlaps | 1 s after the outage |
+| An early `opened_at` | Before the end of an outage | Also before any node served the round, by polls during a stall |
+
+No scenario has run at full size with these rules. The rule for an early `opened_at` has only been seen to fail on a changed history.
+
+### The experiment that had been dropped
+
+[It](#what-was-added-before-the-count) failed 3 of 12 seeds, whose outputs were not kept, so those three stay unexplained. We repeated it at b5519613: each seed's plan, a cut between one market's gateways
+and all keypers for 20 s, and a revocation every 3 s. None of 12 seeds failed. The cut is now an action of its own and a fixed plan.
+
+### What failed
+
+Of 1,000 seeds at 45df69ae, 28 failed. The table also has four failures of the old simulation at ee7805b7. Several were judged by their events and not replayed.
+
+| Cause | Seeds | Outcome |
+|---|---|---|
+| [Dropped connections of the gateways](bugs/dropped-connections-missed-the-deadlines.md) | 1260, 1295, 1558, 1912 | Fixed, except for the Raft lane |
+| [A roster change at a release](bugs/roster-change-delayed-opened-at.md) | 1827; at ee7805b7, 160 and 595 | Fixed |
+| [A failed empty flush](bugs/empty-flush-repeated-at-once.md) | At ee7805b7, 467 | Fixed |
+| [Every copy of a round's decision is lost](bugs/final-anchor-status-was-lost.md) | 1039, 1650, 1831, 1853; at ee7805b7, 190 | Open, and not excused |
+| The gateways' leader sends 4,000 bytes/s for 2 s, and is not replaced: 3.02 s | 1949 | Open, without a fixed plan |
+| Keypers reach no clock over dropped connections, so `opened_at` is up to 1.9 s late | 1143, 1294, 1379, 1662, 1843, 1869 | Promise 6 allows it. They now count as absent for 2.5 s, for that rule alone |
+| An auction's proof waits while the gateways are cut off from the keypers | 1883 | Only the plaintext has a promised deadline. The cut now suspends the proof's |
+| The new separate opening named a node, which the checker took for a surviving gateway | 1118, 1509, 1668, 1770 | Our mistake, corrected |
+| A further loss overwrote the start of an automatic recovery | 1467 | The simulation's mistake, corrected |
+| A second recovery restored an anchor that the first had lost | 1580 | The checker's mistake, corrected |
+
+This page does not cover 1230, 1651, 1691, 1779 and 1918. A fixed plan also found that [a late bid ends its client's watches](bugs/late-bid-reset-ended-the-watches.md).
+
+### Which of this round's fixes it finds
+
+**With 12 seeds each at 71f0632a, it finds 2 of 11 mutations.** No seed failed unmutated. Twelve seeds miss a bug that one in twenty finds in 54% of attempts.
+The nine new mutations each fail their regression test. The reasons are from reading the code.
+
+| Mutation | Seeds | Why it is missed |
+|---|---|---|
+| auction-lock-ends-halt | 2 | |
+| consumer-holds-back-no-round | 1 | It undoes no fix, and shows that the consumer's check can fail |
+| auction-ends-before-its-opening-round | 0 | Rare: a consumer, and a restart of the gateways across an opening |
+| auction-calls-are-not-relayed | 0 | Rare: the registry's leader must lack keypers for seconds at a lock |
+| auction-is-shown-before-it-is-held | 0 | Rare: a repetition and a bid within one round trip of the registry |
+| auction-fetch-waits-for-silent-source | 0 | Rare: a stalling keyper must be the source at a lock |
+| witness-keyper-confirms-before-its-sync | 0 | Rare: the keypers must lose power within a sync of a restore of both groups |
+| witness-close-is-not-relayed | 0 | Rare: a restore of both groups during the cut |
+| registry-clock-query-keeps-old-roster | 0 | Rare: one of 1,000 seeds met the bug itself |
+| recovery-repeats-no-enrolment | 0 | Unseen: the simulated traders enrol again after a refusal, or before every backup |
+| repair-wiped-gateway-is-complete-without-a-vote | 0 | Unseen: the simulated operator waits for the vote itself |
+
+Still unreachable are a rotation of the root key, the wipe of all gateways, damage to one segment at a majority, over 7 keypers, and a registry node or gateway that stalls or pads.
+Keypers are wiped beside a restore of both groups only as a run's first fault, because the simulation does not know how many confirmed each bid.

@@ -17,7 +17,7 @@
 
 **Cost.** A third more pings on a keyper's used connections to keypers and gateways. Their CPU time was not measured.
 
-**Test.** The plans `dropped-keyper-connections` and `dropped-gateway-connections` of `runner.TestFixedPlansKeepThePromises`.
+**Test.** The plans `dropped-keyper-connections` and `dropped-gateway-connections` of `runner.TestFixedPlansKeepThePromises`. Before the fix, two and one of their six seeds exceeded 3 s. CI runs one seed of each, which need not be such a one.
 
 ## Still open
 

@@ -1,6 +1,6 @@
 # A final anchor status can revert to undecided without a mark
 
-**Found by** the node simulation: seed 190 at ee7805b7, and three of 1,000 seeds at 45df69ae (1039, 1650 and 1831). This was not repeated with real processes.
+**Found by** the node simulation: seed 190 at ee7805b7, and four of 1,000 seeds at 45df69ae (1039, 1650, 1831 and 1853). This was not repeated with real processes.
 
 **How it showed.** A client saw a round as `unanchored` or, in one seed, as `anchored`. At the end every gateway called it `undecided`, and the round had no mark.
 
