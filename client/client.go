@@ -88,19 +88,21 @@ type Client struct {
 	// nodes carries small, urgent calls. bulkNodes has its own connections, so
 	// that an opening round or a range of proofs never queues ahead of a bid.
 	nodes, bulkNodes *endpointPool
-	pinned           *endpoint
-	schedule         scheduleCache
-	sealers          sealerCache
-	encapsulations   encapsulationCache
-	bidHashes        bidHashCache
-	settlements      settlements
-	auctions         auctionCache
-	auctionWaits     auctionWaits
-	triggers         triggerTracker
-	cutoffs          cutoffTracker
-	latency          submitLatencies
-	submissions      chan *submission
-	distances        *distanceMeter
+	// watchNodes carries only the watches of openings, which the reset of a late bid's connection must not end.
+	watchNodes     *endpointPool
+	pinned         *endpoint
+	schedule       scheduleCache
+	sealers        sealerCache
+	encapsulations encapsulationCache
+	bidHashes      bidHashCache
+	settlements    settlements
+	auctions       auctionCache
+	auctionWaits   auctionWaits
+	triggers       triggerTracker
+	cutoffs        cutoffTracker
+	latency        submitLatencies
+	submissions    chan *submission
+	distances      *distanceMeter
 	// getKeyPool starts the threads that compute bid keys, which only the exchange needs.
 	getKeyPool     func() *keypool.Pool
 	keyConnections keyConnections
@@ -147,6 +149,7 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 	c.keyConnections.requested = make(chan struct{}, 1)
 	c.chain.Store(chain.SelectMarket(options.Market))
 	c.nodes, c.bulkNodes = newEndpointPool(c.GetChain, options), newEndpointPool(c.GetChain, options)
+	c.watchNodes = newEndpointPool(c.GetChain, options)
 	c.distances = newDistanceMeter(c.nodes)
 	if options.ReleaseURL != "" {
 		if err := network.CheckURL(options.ReleaseURL); err != nil {
@@ -173,6 +176,7 @@ func (c *Client) Close() {
 	c.tasks.Wait()
 	c.nodes.httpClient.CloseIdleConnections()
 	c.bulkNodes.httpClient.CloseIdleConnections()
+	c.watchNodes.httpClient.CloseIdleConnections()
 }
 
 // GetChain returns the genesis with the roster versions verified so far.

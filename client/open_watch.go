@@ -103,8 +103,8 @@ func (o *opening) hasSignedBidSet(ctx context.Context, gateway *endpoint) bool {
 // watchGateway passes what gateway reports of the round to the opening, until it has the summary.
 func (o *opening) watchGateway(ctx context.Context, gateway *endpoint) {
 	for retry := (retryCounter{}); ; {
-		// The round key must not queue behind sealed bids, so it comes on the connection for small calls.
-		connection := o.exchange.client.nodes.getEndpoint(gateway.member)
+		// The round key must not queue behind sealed bids, so it comes on another connection.
+		connection := o.exchange.client.watchNodes.getEndpoint(gateway.member)
 		_, err := callWithDuplicates(ctx, o, connection, watchDuplicates, func(ctx context.Context) (any, error) {
 			// An event may have been dropped if ctx has ended.
 			return nil, cmp.Or(o.readWatch(ctx, gateway, connection), ctx.Err())

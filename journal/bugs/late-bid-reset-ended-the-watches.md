@@ -8,6 +8,6 @@
 A client that bids within a round trip of every trigger loses them in every round, and a new one needs two round trips.
 The simulation exaggerates that: as on systems other than Linux, the SDK cannot read the send queue, and resets until it has an answer.
 
-**Still open.** No fix was tried. The watches of openings need connections of their own. Until then, use separate clients for bidding and for opening.
+**Fix.** The watches have connections of their own. **Cost.** A client that opens rounds has one more connection to each gateway, whose handshake its first watch awaits.
 
-**Test.** The plan `late-bids-over-long-links` of `runner.TestFixedPlansKeepThePromises` is the expected failure. Seven of eight seeds showed it.
+**Test.** The plan `late-bids-over-long-links` of `runner.TestFixedPlansKeepThePromises`. Seven of eight seeds failed before, and none of ten after.

@@ -22,7 +22,6 @@ const maxOpenBugSeedCount = 10
 var openBugs = map[string]struct{ check, description string }{
 	"dropped-raft-lanes":        {"late_opening", "a silently dropped Raft lane is replaced only after 5 s"},
 	"restore-before-a-decision": {"undecided_round", "a restore of both groups makes an unanchored round undecided for good, without a mark"},
-	"late-bids-over-long-links": {"late_opening", "the reset that withdraws a late bid also ends the client's watches"},
 }
 
 func TestFixedPlansKeepThePromises(t *testing.T) {
