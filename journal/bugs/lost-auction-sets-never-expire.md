@@ -15,3 +15,4 @@ The leader now discards it when its retention ends, if every gateway has said th
 The gateways then sign a marked, empty root, as after an operator's discard. Committing each root at the close was rejected: it needs a new command, and does not cover a set that is lost while it is open.
 
 **Tests.** `retention.TestAuctionWhoseOnlySetWasDiscardedExpires`, `TestLostSetOfAnAuctionExpiresWithTheRootOfItsAnchor`, `TestLostSetOfAnAuctionExpiresWithoutAnAnchor` and `gateway.TestSetThatEveryGatewayHasLostExpiresWithItsAuction`.
+`repair.TestSetIsNotLostWhileAGatewayIsSilent` and `TestSetIsNotLostWhileItsOnlyCopyHasAReadError` each fail without their guard.
