@@ -70,16 +70,16 @@ times of issue, extensions that are signed again, marks for lost anchors, and th
 | `TestSnapshotsDuringARollingUpgrade` | As strict: it retries only before the first upgrade |
 | `late_opened_at` | Exact. It needs half of the signers both late and absent, and the median is the upper one |
 | `undecided_round` | A new rule, with a test on each side of its exceptions. It sets no deadline, so a late restart of a registry majority excuses any earlier round that was never decided |
-| Three new tests of undecided rounds | Two missed their precondition on a busy machine. They now select a round that the running nodes have countersigned, or that opens without its anchor. Why one opened anchored during the stall is not established |
+| Three new tests of undecided rounds | Two missed their precondition on a busy machine. They now select a round that the running nodes have countersigned, or that opens without its anchor. [One opened anchored during the stall](bugs/tests-that-assumed-an-order.md#an-anchor-during-a-stall-of-the-registry), which is correct |
 | `vectors.test.js` | It failed, because it also mutated the gateway's claimed anchor status, which the SDK never reads. It omits that field now |
 
-## Open: a whole outage can stay undecided
+## A whole outage could stay undecided
 
 `TestRoundsOfAnOutageAreDecidedAfterwards/both` failed in 1 of 54 instrumented runs, and timed out in an earlier one. All nine rounds of the outage were still undecided at all three gateways after 12 s,
 also the one round that the test checked before. The anchors' design lists no such case. No answer was wrong.
 
 My guess, untested: the leader proposes the first close while its status is not yet `CaughtUp`, so `observeOpenRounds` records nothing until those rounds are closed.
-I made no attempt at a fix. That condition keeps a gateway from vouching for an earlier process's rounds, so it cannot just be dropped.
+I made no attempt at a fix. That condition keeps a gateway from vouching for an earlier process's rounds, so it cannot just be dropped. The guess was wrong: see [the cause and the fix](bugs/rounds-that-nobody-decided.md).
 
 ## Not covered
 
@@ -88,4 +88,4 @@ The relay met no lying node outside its unit test. Scenarios and the simulation 
 A plain pipe into `tee` can still skip rounds.
 
 `TestRegistryMajorityIsReplacedWhileAKeyperIsAway` failed once, in the binary that ignored the keypers' term, and passed 40 times without that mutation. All terms were 3, so the mutation is an unlikely cause.
-The roster had committed, but an approval at the removed node stayed `unavailable`. I did not find out why.
+The roster had committed, but an approval at the removed node stayed `unavailable`. [The cause](bugs/tests-that-assumed-an-order.md#an-approval-at-a-removed-registry-node) was found later.

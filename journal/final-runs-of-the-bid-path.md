@@ -46,4 +46,4 @@ At 94742cc it had none, with a backlog of 2.66 s against the bound of 3 s. That 
 
 Format 1 keeps bids in Pebble, without parity. A damaged small table hides the intact blocks of older tables under its keys, so damage
 on every gateway before the migration can stall the repair although each block survives somewhere. The gateways discard nothing.
-`TestUpgradeRepairsLatentDamageOnEveryGateway` was made less strict and does not cover this case.
+`TestUpgradeRepairsLatentDamageOnEveryGateway` was made less strict and did not cover this case. 43aba150 fixed the halt, and restored that test.

@@ -29,19 +29,39 @@ func (c *fixture) buildRoster(keypers, registries []*testNode) network.Roster {
 	}
 }
 
+func (c *fixture) sendApproval(keyper *testNode, roster *network.Roster, via *testNode) error {
+	request := &tuvalov1.ProposeRosterRequest{Roster: convert.EncodeRoster(*roster), Approval: c.signRoster(keyper.keys, roster)}
+	_, err := via.newRosterClient().ProposeRoster(c.t.Context(), connect.NewRequest(request))
+	return err
+}
+
+// approveRoster sends the approval of keyper to via. Once the roster has committed and has removed via
+// from the Raft group, that node has no leader to ask. The approval then goes to listed, as a client's does.
+func (c *fixture) approveRoster(keyper *testNode, roster *network.Roster, via, listed *testNode) {
+	c.t.Helper()
+	c.WaitUntil("the approval is accepted", func() bool {
+		if _, isListed := roster.FindMember(network.RoleRegistry, via.Identity); !isListed && via.hasLeftGroup(roster) {
+			via = listed
+		}
+		err := c.sendApproval(keyper, roster, via)
+		if connect.CodeOf(err) != connect.CodeUnavailable {
+			require.NoError(c.t, err)
+		}
+		return err == nil
+	})
+}
+
+func (n *testNode) hasLeftGroup(roster *network.Roster) bool {
+	status := n.runtime.GetStatus()
+	return status.GetRosterVersion() == roster.Version && slices.Contains(status.GetProblems(), "the replication group has no leader")
+}
+
 // changeRoster commits a roster through the registry node via, with the approvals of the current keypers.
 func (c *fixture) changeRoster(via *testNode, keypers, registries []*testNode) {
 	c.t.Helper()
-	client, roster := via.newRosterClient(), c.buildRoster(keypers, registries)
+	roster := c.buildRoster(keypers, registries)
 	for _, n := range c.keypers {
-		request := connect.NewRequest(&tuvalov1.ProposeRosterRequest{Roster: convert.EncodeRoster(roster), Approval: c.signRoster(n.keys, &roster)})
-		c.WaitUntil("the approval is accepted", func() bool {
-			_, err := client.ProposeRoster(c.t.Context(), request)
-			if connect.CodeOf(err) != connect.CodeUnavailable {
-				require.NoError(c.t, err)
-			}
-			return err == nil
-		})
+		c.approveRoster(n, &roster, via, registries[0])
 	}
 	c.WaitUntil("the roster is followed", func() bool { return c.gateways[0].follower.GetChain().GetLatestRoster().Version == roster.Version })
 	c.keypers = keypers
@@ -139,6 +159,25 @@ func TestRegistryMajorityIsReplacedWhileAKeyperIsAway(t *testing.T) {
 	startNodes(away)
 	c.checkTriggersAndProbes(away)
 	c.waitForShares(c.waitForEpochAfter(c.gateways[0].getLastEntry().Assignment.Epoch), away)
+}
+
+// A threshold of approvals commits the roster, so a further one can reach a node that has left the Raft group.
+func TestApprovalThatARemovedNodeCannotServeSucceedsAtAListedOne(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, hourRounds)
+	c.startAll()
+	c.waitForEpochAfter(0)
+	removed, kept, added := c.registries[2], c.registries[0], c.addNodes(network.RoleRegistry, 1)[0]
+	startNodes(added)
+	roster := c.buildRoster(c.keypers, []*testNode{kept, c.registries[1], added})
+	for _, n := range c.keypers[:roster.Threshold] {
+		c.approveRoster(n, &roster, kept, kept)
+	}
+	late := c.keypers[roster.Threshold]
+	c.WaitUntil("the removed node is unavailable", func() bool {
+		return removed.hasLeftGroup(&roster) && connect.CodeOf(c.sendApproval(late, &roster, removed)) == connect.CodeUnavailable
+	})
+	c.approveRoster(late, &roster, removed, kept)
 }
 
 func TestRegistryNodesChangeAgainOnlyOnceTheOldMajorityKnows(t *testing.T) {
