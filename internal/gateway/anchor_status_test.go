@@ -150,6 +150,32 @@ func TestRoundsOfAnOutageAreDecidedAfterwards(t *testing.T) {
 	}
 }
 
+// After an outage of both groups, only the gateway that proposes the first close may have seen its rounds open.
+// Here the second gateway is cut off from the registry, which has the same effect on an inquiry.
+func TestOneGatewayGetsALateRoundDecidedWhoseCutoffFollowsTheRegistrysStart(t *testing.T) {
+	t.Parallel()
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 1, GatewayCount: 3, EpochDuration: time.Hour})
+	signer, observer, silent := n.GetNodes(network.RoleRegistry)[0], n.gateways[0], n.gateways[1]
+	n.waitForAnchorStatus(observer, n.openAnchoredRound().Round, statusAnchored)
+	blockLinks := func(peerAddresses ...string) {
+		n.Links.Block(func(from, to string) bool {
+			return from == silent.PeerAddress && slices.Contains(peerAddresses, to) || to == silent.PeerAddress && slices.Contains(peerAddresses, from)
+		})
+	}
+	n.gateways[2].Stop()
+	blockLinks(signer.PeerAddress, observer.PeerAddress)
+	n.waitForProblem(observer, "has no leader", true)
+	signer.Stop()
+	signer.Start()
+	// An earlier process could have signed this round, had it closed with a margin of anchor.Window.
+	round := n.Genesis.GetDueRound(time.Now().Add(anchor.Window))
+	requireValue(n.client.GetRelease(n.ctx, round+5))(t)
+
+	blockLinks(signer.PeerAddress)
+	requireValue(n.exchange.OpenRound(n.ctx, round))(t)
+	n.waitForAnchorStatus(observer, round, statusUnanchored)
+}
+
 func TestFirstRoundsOfANetworkAreDecided(t *testing.T) {
 	t.Parallel()
 	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 1, GatewayCount: 1, Period: 50 * time.Millisecond, EpochDuration: time.Hour})

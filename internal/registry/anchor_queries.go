@@ -85,7 +85,7 @@ func (q anchorQueries) serveFetch(ctx context.Context, from network.Identity, pa
 	}
 	if isMarketKnown && !q.isFenced(from) {
 		if q.denyRounds(marketID, roundset.CollectRounds(unsignedSets)); len(inquiry.GetRounds()) > 0 {
-			q.denyRounds(marketID, q.findDeniableRounds(ctx, from, inquiry, request.GetCloseLeadsMs()))
+			q.denyRounds(marketID, q.findDeniableRounds(ctx, from, inquiry, request))
 		}
 	}
 	return proto.Marshal(response)
@@ -100,7 +100,7 @@ func (q anchorQueries) mayDenyAuctionSet(key network.Round, finished roundset.Ra
 }
 
 // findDeniableRounds runs an anchor.Inquiry for each round of request, which gateway has asked about.
-func (q anchorQueries) findDeniableRounds(ctx context.Context, gateway network.Identity, request *peerpb.InquiryRequest, closeLeadsMs map[uint64]uint32,
+func (q anchorQueries) findDeniableRounds(ctx context.Context, gateway network.Identity, request *peerpb.InquiryRequest, fetch *peerpb.CountersignatureRequest,
 ) roundset.Set {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
 	defer cancel()
@@ -112,10 +112,13 @@ func (q anchorQueries) findDeniableRounds(ctx context.Context, gateway network.I
 		if err != nil {
 			continue
 		}
-		leadMs, hasLead := closeLeadsMs[key]
+		recordLead := func(leadsMs map[uint64]uint32) bool {
+			leadMs, hasLead := leadsMs[key]
+			return hasLead && q.recordCloseLead(gateway, round, time.Duration(leadMs)*time.Millisecond)
+		}
 		inquiries[index] = anchor.Inquiry{
 			Roster: entry.Epoch.Roster, Answers: map[network.Identity]anchor.InquiryAnswer{},
-			IsClosedTooLate: hasLead && q.recordCloseLead(gateway, round, time.Duration(leadMs)*time.Millisecond),
+			IsClosedTooLate: recordLead(fetch.GetCloseLeadsMs()) || recordLead(fetch.GetCloseMarginsMs()),
 		}
 		for _, member := range entry.Epoch.Roster.Registries {
 			if !slices.Contains(members, member.Identity) {

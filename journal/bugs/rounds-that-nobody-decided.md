@@ -12,7 +12,21 @@ passed 9 times of 9 without a fix. `Status.IsLeader` is set only once the leader
 **Cause.** A follower caught up first and proposed the close. The other gateways, the leader among them, first looked at their logs after applying it,
 so only that follower could vouch for the rounds. But only a leader asked the registry about earlier rounds.
 
-**Fix.** Each gateway asks about every round that it can vouch for. The test then passed 180 runs of 180. No test forces that order.
+**Fix.** Each gateway asks about every round that it can vouch for. The test then passed 180 runs of 180. A later fix made the outage's own rounds need the statements of a majority,
+so after an outage of both groups they stay undecided in any order.
+
+## Just after an outage of both groups
+
+**Found by** a model that read the code for a cause, after the same test had failed on an overloaded machine. That failure's log was not kept, so the link to it is an inference.
+
+**Cause.** A restarted registry node may deny a round whose cutoff follows its start, on one gateway's statement of the round's margin. But a gateway that had seen the round close late
+stated a lead of 0 in place of the margin, which counts only from a majority. If it alone had seen the round open, as in the order above, the stronger statement decided nothing.
+The rounds of the first 1.375 s after the registry's start then stayed undecided for good.
+
+**Fix.** The gateway states both, in a new field that an earlier registry node ignores. The statement of the margin is the one that it would have made after a truncation of its log.
+
+**Test.** `gateway.TestOneGatewayGetsALateRoundDecidedWhoseCutoffFollowsTheRegistrysStart` leaves one gateway to speak for the close. Without the fix the round opens and stays undecided.
+Its first form restarted a gateway that was cut off from the registry. That failed with the fix too, because such a gateway never votes.
 
 ## In the middle of a registry outage
 

@@ -24,7 +24,8 @@ const fetchTimeout = time.Second
 func (r replica) fetchRecords(ctx context.Context, rounds []network.Round, observed roundset.Set) map[network.Round]*roundCollector {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	collectors, request := map[network.Round]*roundCollector{}, &peerpb.CountersignatureRequest{CloseLeadsMs: map[uint64]uint32{}}
+	collectors := map[network.Round]*roundCollector{}
+	request := &peerpb.CountersignatureRequest{CloseLeadsMs: map[uint64]uint32{}, CloseMarginsMs: map[uint64]uint32{}}
 	for _, key := range rounds {
 		round := setkey.GetRound(key)
 		signingID, signingErr := r.auctions.FindSigningID(key)
@@ -33,8 +34,11 @@ func (r replica) fetchRecords(ctx context.Context, rounds []network.Round, obser
 			continue
 		}
 		collectors[key], request.Rounds = newRoundCollector(signingID, entry.Epoch.Roster), append(request.Rounds, uint64(key))
-		if lead, hasLead := r.findCloseLead(round); hasLead && observed.Contains(round) {
+		if lead, margin, hasLead := r.findCloseLead(round); hasLead && observed.Contains(round) {
 			request.CloseLeadsMs[uint64(key)] = uint32(min(lead, anchor.Window).Milliseconds())
+			if lead < margin {
+				request.CloseMarginsMs[uint64(key)] = uint32(min(margin, anchor.Window).Milliseconds())
+			}
 		}
 	}
 	if len(collectors) == 0 {
@@ -53,17 +57,17 @@ func (r replica) fetchRecords(ctx context.Context, rounds []network.Round, obser
 	return collectors
 }
 
-// findCloseLead returns how long before its trigger time this gateway can have synced a close of round at the earliest.
+// findCloseLead returns how long before its trigger time this gateway can have synced a close of round at the earliest, and its margin.
 // A late close shows a lead of 0 only in a log that has lost no entry since the round's cutoff: otherwise it may have replaced a timely one.
-func (r replica) findCloseLead(round network.Round) (_ time.Duration, found bool) {
+func (r replica) findCloseLead(round network.Round) (_, margin time.Duration, found bool) {
 	lead, found := r.log.FindCloseLead(round)
 	now, hasEstimate := r.clock.EstimateTime()
 	// The tolerance turns the estimate, which is a lower bound, into an upper bound.
 	appendOnlySince := now.Add(trigger.ClockTolerance - r.group.GetAppendOnlyDuration())
 	if lead.IsLate && hasEstimate && appendOnlySince.Before(r.runtime.Chain.Genesis.GetTriggerTime(round).Add(-lead.Margin)) {
-		return 0, found
+		return 0, lead.Margin, found
 	}
-	return lead.Margin, found
+	return lead.Margin, lead.Margin, found
 }
 
 // addResponse ignores whatever is invalid in response, or about a round without a collector.

@@ -28,9 +28,11 @@ type CountersignatureRequest struct {
 	// At most 256 rounds of the caller's market.
 	Rounds []uint64 `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
 	// For those of `rounds` whose close the caller has seen: how long before its trigger time each closed at the earliest.
-	CloseLeadsMs  map[uint64]uint32 `protobuf:"bytes,3,rep,name=close_leads_ms,json=closeLeadsMs,proto3" json:"close_leads_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CloseLeadsMs map[uint64]uint32 `protobuf:"bytes,3,rep,name=close_leads_ms,json=closeLeadsMs,proto3" json:"close_leads_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For those with a lead of 0, which counts only if a majority of the gateways states it: the cutoff margin of their close.
+	CloseMarginsMs map[uint64]uint32 `protobuf:"bytes,4,rep,name=close_margins_ms,json=closeMarginsMs,proto3" json:"close_margins_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CountersignatureRequest) Reset() {
@@ -73,6 +75,13 @@ func (x *CountersignatureRequest) GetRounds() []uint64 {
 func (x *CountersignatureRequest) GetCloseLeadsMs() map[uint64]uint32 {
 	if x != nil {
 		return x.CloseLeadsMs
+	}
+	return nil
+}
+
+func (x *CountersignatureRequest) GetCloseMarginsMs() map[uint64]uint32 {
+	if x != nil {
+		return x.CloseMarginsMs
 	}
 	return nil
 }
@@ -314,11 +323,15 @@ var File_tuvalo_peer_v1_anchor_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_anchor_proto_rawDesc = "" +
 	"\n" +
-	"\x1btuvalo/peer/v1/anchor.proto\x12\x0etuvalo.peer.v1\"\xd9\x01\n" +
+	"\x1btuvalo/peer/v1/anchor.proto\x12\x0etuvalo.peer.v1\"\x83\x03\n" +
 	"\x17CountersignatureRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12_\n" +
-	"\x0eclose_leads_ms\x18\x03 \x03(\v29.tuvalo.peer.v1.CountersignatureRequest.CloseLeadsMsEntryR\fcloseLeadsMs\x1a?\n" +
+	"\x0eclose_leads_ms\x18\x03 \x03(\v29.tuvalo.peer.v1.CountersignatureRequest.CloseLeadsMsEntryR\fcloseLeadsMs\x12e\n" +
+	"\x10close_margins_ms\x18\x04 \x03(\v2;.tuvalo.peer.v1.CountersignatureRequest.CloseMarginsMsEntryR\x0ecloseMarginsMs\x1a?\n" +
 	"\x11CloseLeadsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aA\n" +
+	"\x13CloseMarginsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\x9e\x01\n" +
 	"\x11Countersignatures\x12,\n" +
@@ -350,7 +363,7 @@ func file_tuvalo_peer_v1_anchor_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_anchor_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tuvalo_peer_v1_anchor_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tuvalo_peer_v1_anchor_proto_goTypes = []any{
 	(*CountersignatureRequest)(nil), // 0: tuvalo.peer.v1.CountersignatureRequest
 	(*Countersignatures)(nil),       // 1: tuvalo.peer.v1.Countersignatures
@@ -358,15 +371,17 @@ var file_tuvalo_peer_v1_anchor_proto_goTypes = []any{
 	(*InquiryResponse)(nil),         // 3: tuvalo.peer.v1.InquiryResponse
 	(*InquiryAnswer)(nil),           // 4: tuvalo.peer.v1.InquiryAnswer
 	nil,                             // 5: tuvalo.peer.v1.CountersignatureRequest.CloseLeadsMsEntry
+	nil,                             // 6: tuvalo.peer.v1.CountersignatureRequest.CloseMarginsMsEntry
 }
 var file_tuvalo_peer_v1_anchor_proto_depIdxs = []int32{
 	5, // 0: tuvalo.peer.v1.CountersignatureRequest.close_leads_ms:type_name -> tuvalo.peer.v1.CountersignatureRequest.CloseLeadsMsEntry
-	4, // 1: tuvalo.peer.v1.InquiryResponse.answers:type_name -> tuvalo.peer.v1.InquiryAnswer
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 1: tuvalo.peer.v1.CountersignatureRequest.close_margins_ms:type_name -> tuvalo.peer.v1.CountersignatureRequest.CloseMarginsMsEntry
+	4, // 2: tuvalo.peer.v1.InquiryResponse.answers:type_name -> tuvalo.peer.v1.InquiryAnswer
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_anchor_proto_init() }
@@ -380,7 +395,7 @@ func file_tuvalo_peer_v1_anchor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_anchor_proto_rawDesc), len(file_tuvalo_peer_v1_anchor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
