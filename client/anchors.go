@@ -16,6 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -269,7 +270,8 @@ func (c bidScope) fetchCountersignature(
 	if index, found := latest.FindMember(network.RoleRegistry, member.Identity); found {
 		member = latest.Registries[index]
 	}
-	service := tuvalov1connect.NewAnchorServiceClient(c.nodes.httpClient, member.URL, connect.WithReadMaxBytes(maxCountersignatureSize))
+	httpClient := protolimit.LimitResponses(c.nodes.httpClient, maxCountersignatureSize)
+	service := tuvalov1connect.NewAnchorServiceClient(httpClient, member.URL, connect.WithReadMaxBytes(maxCountersignatureSize))
 	request := &tuvalov1.GetCountersignatureRequest{Round: uint64(round), MarketId: c.getBidChain().MarketID[:]}
 	return service.GetCountersignature(ctx, connect.NewRequest(request))
 }

@@ -120,6 +120,7 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 	// Ciphertexts and curve points do not compress, so gzip would only cost time.
 	options := connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseSize), protolimit.ClientOption)
 	valuesOptions := connect.WithClientOptions(connect.WithReadMaxBytes(maxValuesResponseSize), protolimit.NewClientOption(unmarshalValues))
+	valuesClient := protolimit.LimitResponses(p.httpClient, maxValuesResponseSize)
 	node := &endpoint{
 		member:      member,
 		transport:   p.httpClient.Transport.(*schemeTransport),
@@ -132,8 +133,8 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 		consumers:   tuvalov1connect.NewConsumerServiceClient(p.httpClient, member.URL, options),
 		exchange:    tuvalov1connect.NewExchangeServiceClient(p.httpClient, member.URL, options),
 		opening:     tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options),
-		opener:      tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options, valuesOptions),
-		values:      tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options, valuesOptions),
+		opener:      tuvalov1connect.NewOpenerServiceClient(valuesClient, member.URL, options, valuesOptions),
+		values:      tuvalov1connect.NewOpeningServiceClient(valuesClient, member.URL, options, valuesOptions),
 		credentials: tuvalov1connect.NewCredentialServiceClient(p.httpClient, member.URL, options),
 		generations: tuvalov1connect.NewGenerationServiceClient(p.httpClient, member.URL, options),
 		rosters:     tuvalov1connect.NewRosterServiceClient(p.httpClient, member.URL, options),

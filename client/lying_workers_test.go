@@ -286,6 +286,21 @@ func TestOversizedAnswerIsNotBuffered(t *testing.T) {
 	})
 }
 
+// The answer never ends, so only a client that stops reading it at the limit reports the worker.
+func TestOversizedAnswerIsNotReadToItsEnd(t *testing.T) {
+	t.Parallel()
+	m := startMockNetwork(t, nil, 0)
+	m.replaceBids(t, m.getTarget(), sharedBidCount, 1, []byte{1})
+	opener := m.startMockOpener(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == tuvalov1connect.OpenerServiceComputePairingValuesProcedure {
+			writer.Header().Set("Content-Type", "application/proto")
+			_, _ = writer.Write(make([]byte, 2*keypool.MaxRequestKeys*keypool.ValueSize))
+			<-request.Context().Done()
+		}
+	}))
+	require.Contains(t, m.openUntilWorkerFails(t, opener), "larger than configured max")
+}
+
 // openUntilWorkerFails returns the first such warning. On a loaded machine, other workers can answer before the failure arrives.
 func (m *mockNetwork) openUntilWorkerFails(t *testing.T, openers ...client.Opener) string {
 	var lines logLines

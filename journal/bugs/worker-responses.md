@@ -11,10 +11,13 @@ One round can have 256 requests at one worker, each for at most 192 KiB.
 With all five workers patched to answer with 30 MiB, a backlog of 58,500 bids took 1.3 GB and 18 s, instead of 138 MB and 2.5 s.
 
 The two calls now have the limit of the largest valid answer, 768 KiB. An exact limit would need one Connect client for each size of a part.
-Connect still reads and discards the rest of an oversized answer, until another worker has answered that part.
-So a backlog of 60,000 bids now took 332 MB instead of 145 MB with correct workers, but still 21 s instead of 6 s, beside other load.
+Connect still read and discarded the rest of an oversized answer, until another worker had answered that part.
+So a backlog of 60,000 bids then took 332 MB instead of 145 MB with correct workers, but still 21 s instead of 6 s, beside other load.
 
-Test: `client.TestOversizedAnswerIsNotBuffered`.
+`protolimit.LimitResponses` now ends the body one byte beyond the limit, which cancels the stream. The request for a countersignature has it too.
+The backlog was not timed again.
+
+Tests: `client.TestOversizedAnswerIsNotBuffered` and `client.TestOversizedAnswerIsNotReadToItsEnd`.
 
 ## An opener of wire level 4
 
