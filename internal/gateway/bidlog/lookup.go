@@ -38,7 +38,7 @@ func (l *Log) FindLocalBids(ctx context.Context, names []segment.BidName, minSeq
 		if findings, err = store.GetIndex().FindBids(ctx, names); err == nil && findings.Sequence < minSequence {
 			return fmt.Errorf("the history ends at sequence %d, expected at least %d", findings.Sequence, minSequence)
 		}
-		return cmp.Or(err, findings.CheckReadable())
+		return err
 	})
 	return findings, err
 }
@@ -73,8 +73,8 @@ func (l *Log) findInSegments(ctx context.Context, store *segment.Store, names []
 		findings, err := store.GetIndex().FindBids(ctx, names)
 		if len(findings.Unreadable) > 0 && l.peerLookup != nil {
 			// One attempt must do, because the other names wait.
-			if complete, err := l.peerLookup(ctx, names, minSequence); err == nil {
-				return complete, nil
+			if remote, err := l.peerLookup(ctx, names, minSequence); err == nil && len(remote.Unreadable) < len(findings.Unreadable) {
+				return remote, nil
 			}
 		}
 		if !errors.Is(err, segment.ErrIncomplete) {
@@ -83,12 +83,14 @@ func (l *Log) findInSegments(ctx context.Context, store *segment.Store, names []
 		if l.peerLookup == nil {
 			return store.GetIndex().FindSurvivingBids(ctx, names)
 		}
-		findings, peerErr := l.peerLookup(ctx, names, minSequence)
-		if peerErr == nil {
-			return findings, nil
+		remote, peerErr := l.peerLookup(ctx, names, minSequence)
+		if peerErr == nil && len(remote.Unreadable) == 0 {
+			return remote, nil
 		}
 		if findings, err = store.GetIndex().FindSurvivingBids(ctx, names); !errors.Is(err, segment.ErrIncomplete) {
 			return findings, err
+		} else if peerErr == nil {
+			return remote, nil
 		}
 		if !wakeup.Sleep(ctx, lookupRetryInterval) {
 			return segment.Findings{}, fmt.Errorf("look up %d bid IDs: %w, and no other gateway answers: %w", len(names), err, peerErr)

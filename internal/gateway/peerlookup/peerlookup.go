@@ -2,7 +2,9 @@
 // another gateway, so that it admits bids during a backfill of any length.
 //
 //	request:  minimum sequence (8) | version (1) | (trader (32) | bid ID (16) | preferred round (8))...
-//	response: sequence (8) | expired round (8) | (round (8) | epoch (8) | bid hash (32) | receipt time (8))...
+//	response: sequence (8) | expired round (8) | (round (8) | epoch (8) | bid hash (32) | receipt time (8))... | unreadable index (4)...
+//
+// The indexes are those of the names whose records the peer cannot read. A gateway of wire level 5 refuses a response with any, by its length.
 package peerlookup
 
 import (
@@ -10,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,9 +33,12 @@ const (
 	nameSize   = traderSize + len(bid.ID{})
 	itemSize   = nameSize + 8
 	recordSize = 8 + 8 + len(network.Hash{}) + 8
+	indexSize  = 4
 	// callTimeout exceeds a round trip between any two regions, and bounds the delay that a paused peer causes.
 	callTimeout = 500 * time.Millisecond
 )
+
+var errUnreadable = fmt.Errorf("%w: another gateway has the bid's ID, but cannot read its record", segment.ErrIncomplete)
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -45,7 +51,7 @@ type Client struct {
 	preferred atomic.Pointer[network.Identity]
 }
 
-// FindBids is a bidlog.PeerLookup.
+// FindBids is a bidlog.PeerLookup. If every answer has unreadable records, it returns the one with the fewest.
 func (c *Client) FindBids(ctx context.Context, names []segment.BidName, minSequence uint64) (segment.Findings, error) {
 	callPeer := func(ctx context.Context, peer network.Identity) (segment.Findings, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -57,7 +63,7 @@ func (c *Client) FindBids(ctx context.Context, names []segment.BidName, minSeque
 		return parseResponse(response, len(names))
 	}
 	if peer := c.preferred.Load(); peer != nil {
-		if findings, err := callPeer(ctx, *peer); err == nil {
+		if findings, err := callPeer(ctx, *peer); err == nil && len(findings.Unreadable) == 0 {
 			return findings, nil
 		}
 		c.preferred.CompareAndSwap(peer, nil)
@@ -65,12 +71,20 @@ func (c *Client) FindBids(ctx context.Context, names []segment.BidName, minSeque
 
 	peers := c.ListPeers()
 	err := fmt.Errorf("all %d other gateways have failed", len(peers))
+	var best *segment.Findings
 	for result := range transport.CallAll(ctx, peers, callPeer) {
-		if result.Err == nil {
+		switch {
+		case result.Err != nil:
+			err = errors.Join(err, result.Err)
+		case len(result.Value.Unreadable) == 0:
 			c.preferred.Store(&result.Peer)
 			return result.Value, nil
+		case best == nil || len(result.Value.Unreadable) < len(best.Unreadable):
+			best = &result.Value
 		}
-		err = errors.Join(err, result.Err)
+	}
+	if best != nil {
+		return *best, nil
 	}
 	return segment.Findings{}, err
 }
@@ -100,12 +114,21 @@ func parseRequest(request []byte) (names []segment.BidName, minSequence uint64, 
 }
 
 func parseResponse(response []byte, nameCount int) (findings segment.Findings, err error) {
-	if expected := 16 + nameCount*recordSize; len(response) != expected {
-		return findings, fmt.Errorf("lookup response has %d bytes, expected %d", len(response), expected)
+	recordsEnd := 16 + nameCount*recordSize
+	if len(response) < recordsEnd || (len(response)-recordsEnd)%indexSize != 0 {
+		return findings, fmt.Errorf("lookup response has %d bytes, expected %d plus a multiple of %d", len(response), recordsEnd, indexSize)
+	}
+	findings.Unreadable = map[int]error{}
+	for encoded := range slices.Chunk(response[recordsEnd:], indexSize) {
+		index := binary.BigEndian.Uint32(encoded)
+		if uint64(index) >= uint64(nameCount) {
+			return segment.Findings{}, fmt.Errorf("lookup response has the unreadable index %d, expected less than %d", index, nameCount)
+		}
+		findings.Unreadable[int(index)] = errUnreadable
 	}
 	findings.Sequence = binary.BigEndian.Uint64(response)
 	findings.ExpiredThrough = network.Round(binary.BigEndian.Uint64(response[8:]))
-	for rest := response[16:]; len(rest) > 0; rest = rest[recordSize:] {
+	for rest := response[16:recordsEnd]; len(rest) > 0; rest = rest[recordSize:] {
 		findings.Records = append(findings.Records, segment.Record{
 			Round:      network.Round(binary.BigEndian.Uint64(rest)),
 			Epoch:      network.Epoch(binary.BigEndian.Uint64(rest[8:])),
@@ -132,6 +155,9 @@ func Answer(ctx context.Context, log *bidlog.Log, request []byte) ([]byte, error
 		response = binary.BigEndian.AppendUint64(response, uint64(record.Round))
 		response = append(binary.BigEndian.AppendUint64(response, uint64(record.Epoch)), record.Hash[:]...)
 		response = binary.BigEndian.AppendUint64(response, uint64(record.ReceivedAt))
+	}
+	for _, index := range slices.Sorted(maps.Keys(findings.Unreadable)) {
+		response = binary.BigEndian.AppendUint32(response, uint32(index))
 	}
 	return response, nil
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -82,6 +84,42 @@ func TestPeerSelectsTheBidOfTheSubmittedRoundAmongTwoWithOneID(t *testing.T) {
 	})
 }
 
+func TestUnreadableRecordAtAPeerHoldsUpNoOtherBid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := bidlogtest.NewCluster(t)
+		bids := cluster.SealMany(cluster.NewSealer(50).Encapsulate(cluster.EnrollTrader("trader", 0)), 2)
+		cluster.Submit(bids[0])
+		damaged, wiped := cluster.AddReplica(), cluster.AddReplica()
+		damaged.CatchUp()
+		wiped.InstallSnapshot(cluster.Leader)
+		require.NoError(t, damaged.History.Sync())
+		require.NoError(t, faultfs.FlipBit(damaged.Directory.FS, damaged.Directory.Join(segment.GetBidsID(50).String()), 100))
+
+		peers := []network.Identity{{0}}
+		client := &Client{
+			ListPeers: func() []network.Identity { return peers },
+			Call: func(ctx context.Context, peer network.Identity, request []byte) ([]byte, error) {
+				if peer == peers[0] {
+					return Answer(ctx, damaged.Log, request)
+				}
+				wakeup.Sleep(ctx, callTimeout/2)
+				return Answer(ctx, cluster.Leader.Log, request)
+			},
+		}
+		wiped.SetPeerLookup(client.FindBids)
+		statuses, err := wiped.ReadAdmissionStatuses(bids)
+		require.NoError(t, err)
+		require.Equal(t, []bidlog.AdmissionStatus{{Verdict: bidlog.VerdictUnreadable}, {Verdict: bidlog.VerdictAdmissible}}, statuses)
+		_, err = wiped.LookupBid(newTimeoutContext(t), bids[0].Sealed.Trader, bids[0].Sealed.ID)
+		require.ErrorIs(t, err, segment.ErrIncomplete, "an unreadable bid is not absent")
+
+		peers = append(peers, network.Identity{1})
+		statuses, err = wiped.ReadAdmissionStatuses(bids)
+		require.NoError(t, err)
+		require.Equal(t, bidlog.VerdictDuplicate, statuses[0].Verdict, "a slower peer has an intact copy")
+	})
+}
+
 func newTimeoutContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*callTimeout)
 	t.Cleanup(cancel)
@@ -93,9 +131,13 @@ func FuzzMessages(f *testing.F) {
 	f.Add(make([]byte, 8+2*nameSize))
 	f.Add(encodeRequest(make([]segment.BidName, 2), 0))
 	f.Add(make([]byte, 16+recordSize))
+	f.Add(make([]byte, 16+recordSize+4))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if findings, err := parseResponse(message, 1); err == nil {
 			require.Len(t, findings.Records, 1)
+			for index := range findings.Unreadable {
+				require.Zero(t, index)
+			}
 		}
 		if response, err := Answer(t.Context(), cluster.Leader.Log, message); err == nil {
 			names, _, err := parseRequest(message)
