@@ -360,6 +360,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Nodes learned a roster 3.4 s late if its first announcer lost power](bugs/fetch-from-the-first-announcer.md)
 - [A final anchor status can revert to undecided without a mark](bugs/final-anchor-status-was-lost.md)
 - [An auction with `--final-at-close` got a new close after its close](bugs/final-auction-resumed-after-its-close.md)
+- [A restore during the first auction record stopped auctions for good](bugs/first-auction-record-after-a-restore.md)
 - [The first named market was accepted while old keypers served](bugs/first-market-with-old-keypers.md)
 - [Round 1 was never anchored](bugs/first-round-unanchored.md)
 - [A first stream skipped the rounds that an outage of the gateways had left unopened](bugs/first-start-in-an-outage-of-the-gateways.md)
@@ -407,6 +408,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Rounds are late after a deep drop in link speed, and in a backlog with selective liars](bugs/late-rounds-after-drops-and-with-liars.md)
 - [A leader whose links lost packets kept leading](bugs/leader-with-lossy-links.md)
 - [A leader with a full, hung or slow disk kept leading](bugs/leader-with-slow-storage.md)
+- [A leader that lacked CPU time kept leading](bugs/leader-without-cpu-time.md)
 - [Two test tools lost less than a power loss would](bugs/lenient-power-loss-in-tests.md)
 - [The list of a trader's bids omitted auctions](bugs/list-omitted-auctions.md)
 - [The live page called a lost bid stored](bugs/live-page-lost-bid.md)
@@ -565,6 +567,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [`+N` and `latest` selected a closed or old round](bugs/stale-relative-rounds.md)
 - [The registry's record kept a market's former voters](bugs/stale-voters-in-the-record.md)
 - [Rounds opened late because the client's pairings starved](bugs/starved-pairings.md)
+- [Two files of the state had no parity](bugs/state-files-without-parity.md)
 - [State that derived from a discarded set outlived the discard](bugs/state-outlives-a-discard.md)
 - [A stopped group had no way on](bugs/stopped-group-without-a-way-on.md)
 - [`store verify` did not read the divergence files](bugs/store-verify-skipped-the-divergence.md)
@@ -599,6 +602,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The TypeScript SDK dropped the label of an unwitnessed root](bugs/typescript-dropped-the-unwitnessed-label.md)
 - [The TypeScript SDK refused `HTTPS_PROXY=HOST:PORT`](bugs/typescript-proxy-without-scheme.md)
 - [With a slow clock, a new TypeScript client sealed for a close that had been postponed](bugs/typescript-slow-clock-sealed-for-an-old-close.md)
+- [The TypeScript SDK's watch fell behind at ten rounds a second](bugs/typescript-watch-fell-behind.md)
 - [A recovery asked for the start of a removed gateway that was running](bugs/unapplied-entries-of-a-removed-gateway.md)
 - [An added gateway with an empty disk answered 404](bugs/unassigned-gateway-answers-404.md)
 - [Gateways used descriptors and memory without a bound](bugs/unbounded-gateway-resources.md)

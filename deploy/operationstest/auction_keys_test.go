@@ -30,11 +30,9 @@ func (d *deployment) requireKeyLost(command string) {
 	require.ErrorContains(d, err, "auction key lost")
 }
 
-// Only the removed keyper had a share of the earlier auction's key, so its release cannot be computed again.
-func TestAuctionKeyIsReleasedAfterTheReleaseOfAnEarlierOneIsLost(t *testing.T) {
-	selectKnownBug(t)
-	d := newDeployment(t)
-	nodes := d.foundNetwork(singleNodes)
+// loseEarlierRelease returns once the auction "later" is due. Only the removed keyper had a share of the earlier auction's key,
+// so its release cannot be computed again.
+func (d *deployment) loseEarlierRelease(nodes map[network.Role][]*operatedNode, recoveryFlags string) {
 	removed, gateway := nodes[network.RoleKeyper], nodes[network.RoleGateway][0]
 	d.createNearAuction("earlier")
 	d.runCommand("auction open earlier --key exchange.key %s", networkFlags)
@@ -43,20 +41,41 @@ func TestAuctionKeyIsReleasedAfterTheReleaseOfAnEarlierOneIsLost(t *testing.T) {
 	d.changeRoster(formatReplacement(removed, []*operatedNode{added}), listKeyDirectories(removed...)...)
 	d.waitForReadiness("the node is retired", removed...)
 	stopNodes(removed...)
-	d.wipeNodes(added, gateway)
 	// The restart drops any release that the registry has relayed.
 	stopNodes(nodes[network.RoleRegistry]...)
-	d.startNodes(nodes[network.RoleRegistry][0], added, gateway)
+	d.startNodes(nodes[network.RoleRegistry]...)
+	d.runCommand("round get %d %s", d.submitBid("after the restart"), networkFlags)
+	d.wipeNodes(added, gateway)
+	d.startNodes(added, gateway)
 	d.waitForStatus(`needs_recovery .* the gateway group was founded before`)
-	wait.Until(t, func() error {
-		_, err := d.tryCommand("", "admin recover --admin "+gateway.AdminURL)
+	wait.Until(d, func() error {
+		_, err := d.tryCommand("", "admin recover --admin "+gateway.AdminURL+" "+recoveryFlags)
 		return err
 	})
 
 	d.runCommand("round get %d %s", d.createNearAuction("later").OpeningRound, networkFlags)
+}
+
+func TestAuctionKeyIsReleasedAfterTheReleaseOfAnEarlierOneIsLost(t *testing.T) {
+	selectKnownBug(t)
+	d := newDeployment(t)
+	d.loseEarlierRelease(d.foundNetwork(singleNodes), "")
 	d.runCommand("auction open later --accept-incomplete --key exchange.key %s", networkFlags)
 	d.requireKeyLost("auction open earlier --accept-incomplete --key exchange.key")
 	d.requireKeyLost("auction get earlier")
+}
+
+// The leader cannot tell whether the absent node is upgraded, so it records no erasure.
+func TestKnownBugLostReleaseBeforeTheFirstErasureStopsLaterAuctions(t *testing.T) {
+	selectKnownBug(t)
+	d := newDeployment(t)
+	nodes := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 3, network.RoleKeyper: 1, network.RoleGateway: 1})
+	stopNodes(nodes[network.RoleRegistry]...)
+	nodes[network.RoleRegistry] = nodes[network.RoleRegistry][:2]
+	d.startNodes(nodes[network.RoleRegistry]...)
+	d.loseEarlierRelease(nodes, "--ignore-unreachable")
+	expectError(t, "a release that is lost before the auction log's first erasure stops later auctions",
+		d.tryStalledCommand("", "auction open later --accept-incomplete --key exchange.key"))
 }
 
 func TestRemovedKeyperSignsTheAuctionKeyThatItHasMissed(t *testing.T) {

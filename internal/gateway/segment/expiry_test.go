@@ -3,16 +3,19 @@ package segment
 import (
 	"maps"
 	"path"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -178,6 +181,42 @@ func TestSegmentThatAFullDiskHasDeletedIsNotDamageAfterAStop(t *testing.T) {
 		s, err = Open(Config{Directory: s.directory, Log: s.log})
 		require.NoError(t, err)
 		require.Zero(t, s.GetExpiredThrough())
+	})
+}
+
+// On a full copy-on-write file system, a rename needs space too.
+func TestSegmentThatAFullDiskHasDeletedWithoutARenameIsNotDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := faultfs.NewCrashFS(1)
+		disk := faultfs.NewQuotaFS(fileSystem)
+		s := openStore(t, disk)
+		s.directory.RetryWhileFull(t.Context())
+		require.NoError(t, appendBids(s, 0, 3))
+		require.NoError(t, s.FinalizeRound(proof.BidSet{Round: testRound, BidCount: 3}))
+		require.NoError(t, s.Sync())
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		storedView := s.view
+		storedView.Extents = maps.Clone(storedView.Extents)
+
+		disk.SetFree(0, 0)
+		fileSystem.SetHook(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpRename {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		var write errgroup.Group
+		write.Go(func() error { return s.directory.WriteFile("log", nil) })
+		synctest.Wait()
+		s.Expire(testRound)
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		fileSystem.SetHook(nil)
+		disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)
+		require.NoError(t, write.Wait())
+
+		damage, err := Verify(Config{Directory: s.directory}, storedView)
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "store verify reports the files that a full copy-on-write disk has deleted", func(t require.TestingT) { require.Empty(t, damage) })
 	})
 }
 

@@ -80,6 +80,8 @@ type sequencer struct {
 	triggers   <-chan struct{}
 	// term is the Raft term in which proposals holds a ballot, or 0.
 	term uint64
+	// fetchedTerm is the last Raft term in which hasFirstProposal has read the register.
+	fetchedTerm uint64
 	// erasure is approved and waits for a record, or is nil.
 	erasure atomic.Pointer[auction.Erasure]
 	// failure is the error of the last attempt, or nil.
@@ -143,7 +145,9 @@ func (s *sequencer) advanceLog(ctx context.Context) error {
 	}
 	if s.Auctions.GetIndex() == 0 && len(s.ListSharings()) == 0 && len(s.commands.listWaiting()) == 0 {
 		s.unfinished.setRecord(status.Term, nil) // Without a long-term key there is no command.
-		return nil
+		if !s.hasFirstProposal(ctx, status.Term) {
+			return nil
+		}
 	}
 	if s.term != status.Term {
 		if err := s.proposals.claimBallot(ctx); err != nil {
@@ -184,6 +188,19 @@ func (s *sequencer) advanceLog(ctx context.Context) error {
 	}
 	s.commands.answerAll(judged.verdicts)
 	return nil
+}
+
+// hasFirstProposal finds a first record whose sharing a restore has taken from the registry. Readers of the log wait for that record.
+// It asks the keypers until they have answered once in term, and their outage is no failure of a network without auctions.
+func (s *sequencer) hasFirstProposal(ctx context.Context, term uint64) bool {
+	if s.fetchedTerm != term {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		if _, err := s.proposals.register.Fetch(ctx); err == nil {
+			s.fetchedTerm = term
+		}
+	}
+	return s.proposals.register.Get().GetIndex() > 0
 }
 
 // waitForTrigger precedes a refusal. A draft's round may be ahead, and until it is due, a later draft could take the command at an earlier one.

@@ -47,6 +47,14 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T) *fixture {
+	f := startFixtureWithoutKey(t)
+	key, err := f.logs[0].WaitKey(f.ctx)
+	require.NoError(t, err)
+	f.publicKey = key.Record.PublicKey
+	return f
+}
+
+func startFixtureWithoutKey(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, ctx: devnettest.NewContext(t)}
 	f.Waiter = wait.Waiter{Test: t, Timeout: wait.Timeout, Context: f.ctx}
@@ -65,9 +73,6 @@ func startFixture(t *testing.T) *fixture {
 		}
 	}
 	f.StartNodes()
-	key, err := f.logs[0].WaitKey(f.ctx)
-	require.NoError(t, err)
-	f.publicKey = key.Record.PublicKey
 	return f
 }
 
@@ -245,6 +250,26 @@ func TestRestoredRegistryFinishesTheRecordThatItHasSigned(t *testing.T) {
 	require.ErrorIs(t, err, auction.ErrTooLate)
 	require.NoError(t, f.logs[0].WaitCurrent(f.ctx))
 	require.Equal(t, auction.StatusCancelled, f.getStatus(f.logs[0], "tender"))
+}
+
+// The restored registry has no long-term epoch, so nothing but the keypers' proposal calls for a record.
+func TestRestoredRegistryFinishesTheFirstRecord(t *testing.T) {
+	f := startFixtureWithoutKey(t)
+	require.NoError(t, f.logs[0].WaitCurrent(f.ctx))
+	restoreRegistry := copyDisks(f.registries...)
+	unblock := f.abandonBeforeVotes(func(ctx context.Context) error {
+		_, err := f.logs[0].WaitKey(ctx)
+		return err
+	})
+	devnettest.StopNodes(f.registries...)
+	unblock()
+	restoreRegistry()
+
+	require.NoError(t, f.logs[0].WaitIndex(f.ctx, 1))
+	key, err := f.logs[0].WaitKey(f.ctx)
+	require.NoError(t, err)
+	f.publicKey = key.Record.PublicKey
+	f.requireRecorded(f.newCreate("tender", time.Hour))
 }
 
 // countStoredRecords returns the head that member would have after a power loss.
