@@ -10,6 +10,7 @@ adds at most 10% to the open p99.
 
 The receiver fetches the required rounds before Raft sees the snapshot. Gating only a learner's promotion would have been simpler, but a
 lagging voter needs no promotion: its acknowledgement of the snapshot already counts.
+That stalled closes, so a lagging voter now [keeps its own copies and fetches nothing](bugs/snapshot-waited-for-open-rounds.md).
 
 One exception was added for rebuilt groups. If every voter answers that it has no copy of a record, the receiver joins without it, because
 otherwise no gateway could ever join again. The round stays missing and fails to read.

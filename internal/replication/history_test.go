@@ -72,6 +72,7 @@ type historyTest struct {
 	closedThrough     network.Round
 	voters            []int
 	membershipVersion uint64
+	maxFormat         uint32
 	// incomplete holds the nodes that have not reported a complete history since they were wiped or added.
 	incomplete map[int]bool
 
@@ -126,7 +127,7 @@ func runHistoryTest(t *testing.T, seed uint64, run func(*historyTest)) {
 	voterCount := []int{5, 3}[seed%2]
 	replication.RunCluster(t, voterCount, seed, func(t *testing.T, c replication.Cluster) {
 		h := &historyTest{
-			T: t, Cluster: c, random: rand.New(rand.NewPCG(seed, 4)), sealing: bidlogtest.NewCluster(t),
+			T: t, Cluster: c, random: rand.New(rand.NewPCG(seed, 4)), sealing: bidlogtest.NewCluster(t), maxFormat: bidlog.SegmentFormat,
 			incomplete: map[int]bool{}, mayLackHistory: map[int]bool{},
 			gateways: make([]*gateway, voterCount+2), disks: make([]*faultfs.CrashFS,
 				voterCount+2), wipeCounts: make([]int, voterCount+2),
@@ -147,7 +148,7 @@ func (h *historyTest) setUpGateway(index int, config *replication.Config) replic
 	service := repair.New(repair.Config{
 		Self: config.Self, Genesis: h.sealing.Chain.Genesis, Store: store, Mesh: config.Mesh, Log: config.Log, Metrics: config.Metrics,
 	})
-	config.Machine, config.History, config.MaxFormat = machine, checkedHistory{service, h, index}, bidlog.SegmentFormat
+	config.Machine, config.History, config.MaxFormat = machine, checkedHistory{service, h, index}, h.maxFormat
 	return func(group *replication.Group) func() error {
 		service.Connect(group)
 		h.gateways[index] = &gateway{group, store, bidlog.NewLog(machine, replication.CaughtUpGroup{Group: group}), time.Now(), 0}
@@ -219,14 +220,14 @@ type checkedHistory struct {
 	index int
 }
 
-func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity) error {
+func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity, isLaggingVoter bool) error {
 	h := c.test
 	h.mutex.Lock()
 	h.mayLackHistory[c.index] = true
 	wipeCounts, startedAt := slices.Clone(h.wipeCounts), time.Now()
 	h.mutex.Unlock()
 	view, err := bidlog.ReadView(state)
-	if err := errors.Join(err, c.Repairer.PrepareSnapshot(ctx, state, voters)); err != nil {
+	if err := errors.Join(err, c.Repairer.PrepareSnapshot(ctx, state, voters, isLaggingVoter)); err != nil {
 		return err
 	}
 	h.mutex.Lock()
@@ -238,6 +239,10 @@ func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader
 	isHeld, snapshotIndex := h.readSyncedDisks(), replication.ReadAppliedIndex(state)
 	for _, acknowledged := range h.bids {
 		if acknowledged.maxIndex > snapshotIndex || isHeld(c.index, acknowledged) {
+			continue
+		}
+		if isLaggingVoter {
+			h.checkMajorityHolds(c.index, acknowledged, voters, isHeld)
 			continue
 		}
 		holderCount := 0
@@ -254,6 +259,41 @@ func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader
 		}
 	}
 	return nil
+}
+
+// checkMajorityHolds requires a bid at a majority of voters, in their segments or Raft logs, once the snapshot has replaced the log of receiver.
+// A gateway counts while it makes up for a wipe or for damage, because the fault model charges that. The caller holds the mutex.
+func (h *historyTest) checkMajorityHolds(receiver int, acknowledged *acknowledgedBid, voters []network.Identity, isHeld func(int, *acknowledgedBid) bool) {
+	holderCount := 0
+	for _, voter := range voters {
+		index := int(voter[0])
+		if isHeld(index, acknowledged) || index != receiver && (h.incomplete[index] || h.isInRaftLog(index, acknowledged.Sealed)) {
+			holderCount++
+		}
+	}
+	if holderCount <= len(voters)/2 {
+		h.reportViolation("majority-holds-bids", "after a snapshot at node %d, %d of %d voters hold a bid of round %d", receiver,
+			holderCount, len(voters), acknowledged.Round)
+	}
+}
+
+func (h *historyTest) isInRaftLog(index int, sealed *bid.Sealed) bool {
+	const directory = "/data/replication/current/log/"
+	if h.disks[index] == nil {
+		return false
+	}
+	image := h.disks[index].LosePowerKeeping(0)
+	names, _ := image.List(directory) // It may not exist.
+	return slices.ContainsFunc(names, func(name string) bool { return findInFile(image, directory+name, sealed) >= 0 })
+}
+
+// setIncomplete updates incomplete, which only the test's goroutine writes.
+func (h *historyTest) setIncomplete(index int, isIncomplete bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if delete(h.incomplete, index); isIncomplete {
+		h.incomplete[index] = true
+	}
 }
 
 // checkDisks checks what the gateways have done since the last call.
@@ -386,7 +426,7 @@ func (h *historyTest) runSteps(count int, injectFault func()) {
 			}
 			// The check syncs the store, which would hide a missing sync if it ran every time.
 			if (h.incomplete[index] || h.random.IntN(8) == 0) && h.checkCompleteness(index) {
-				delete(h.incomplete, index)
+				h.setIncomplete(index, false)
 			}
 		}
 	}
@@ -420,7 +460,7 @@ func (h *historyTest) damageReplica(index int) {
 		if len(h.incomplete) >= len(h.ListDesired())/2 {
 			return
 		}
-		h.incomplete[index] = true
+		h.setIncomplete(index, true)
 		require.NoError(h, h.GetDisk(index).RemoveAll(path+parity.Suffix))
 	}
 	require.NoError(h, faultfs.FlipBit(h.GetDisk(index), path, h.random.Int64()))
@@ -436,8 +476,8 @@ func (h *historyTest) killGateways(indexes ...int) {
 }
 
 func (h *historyTest) wipeGateway(index int) {
+	h.setIncomplete(index, true)
 	h.Wipe(index)
-	h.incomplete[index] = true
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.wipeCounts[index]++

@@ -108,7 +108,7 @@ func newReplica(g *Group) (*replica, error) {
 	}
 	r.receiver = transfer.NewReceiver(r.ctx, transfer.ReceiverConfig{
 		Store: g.store, ChunkSize: g.limits.snapshotChunkSize, Log: r.log, ReceivedBytes: g.metrics.snapshotBytes,
-		StopReplica: r.stop, OfferToRaft: r.offerSnapshot,
+		StopReplica: r.stop, ApplyPrefix: r.applySnapshotPrefix, OfferToRaft: r.offerSnapshot,
 	})
 	config := &g.config
 	r.maintainer = &maintainer{

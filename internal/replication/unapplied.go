@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/transfer"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -77,6 +78,25 @@ func (g *Group) handleApplyCommitted(ctx context.Context, from network.Identity,
 		return nil, err
 	}
 	return nil, g.waitApplied(ctx, commitIndex)
+}
+
+// applySnapshotPrefix is transfer.ReceiverConfig.ApplyPrefix.
+func (r *replica) applySnapshotPrefix(ctx context.Context, from network.Identity, message *raftpb.Message, snapshot *peerpb.ReplicationAppliedState) bool {
+	indexes := make(chan uint64, 1)
+	err := r.runInLoop(ctx, func() {
+		defer close(indexes) // Raft reports a failed read of the log by a panic.
+		if index, isCommitted := r.core.CommitSnapshotPrefix(from, message, snapshot); isCommitted {
+			indexes <- index
+		}
+	})
+	if err != nil {
+		return false
+	}
+	index, isCommitted := <-indexes
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	return isCommitted && r.group.waitApplied(ctx, index) == nil
 }
 
 // unappliedRange is the part of a peer's log that follows its applied state.

@@ -66,7 +66,7 @@ type syncedHistory struct{ *segment.Store }
 
 func (syncedHistory) IsHeldByMajority([]network.Identity) bool { return true }
 func (syncedHistory) InvalidateUnfinalizedSegments() error     { return nil }
-func (syncedHistory) PrepareSnapshot(context.Context, pebble.Reader, []network.Identity) error {
+func (syncedHistory) PrepareSnapshot(context.Context, pebble.Reader, []network.Identity, bool) error {
 	return errors.ErrUnsupported
 }
 

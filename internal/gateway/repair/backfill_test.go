@@ -191,7 +191,7 @@ func TestCopyInTheLogOfAPeerIsNotLost(t *testing.T) {
 	service, group := newConnectedService(cluster.AddReplica(), replaying)
 	prepareSnapshot := func() error {
 		return cluster.Leader.View(func(state pebble.Reader) error {
-			return service.PrepareSnapshot(t.Context(), state, group.ListReplicas())
+			return service.PrepareSnapshot(t.Context(), state, group.ListReplicas(), false)
 		})
 	}
 
@@ -272,7 +272,7 @@ func TestSetsOfAuctionsAreFetchedLikeRounds(t *testing.T) {
 		service.config.Genesis = cluster.Chain.Genesis
 		if isPrepared {
 			require.NoError(t, cluster.Leader.View(func(state pebble.Reader) error {
-				return service.PrepareSnapshot(t.Context(), state, group.ListReplicas())
+				return service.PrepareSnapshot(t.Context(), state, group.ListReplicas(), false)
 			}))
 			group.other = nil // A voter must hold them before the snapshot counts.
 		}

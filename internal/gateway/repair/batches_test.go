@@ -147,10 +147,53 @@ func TestSnapshotPrefetchesSmallRoundsInOneCall(t *testing.T) {
 	mesh := &recordingMesh{Mesh: joining}
 	joining.service.config.Mesh = mesh
 	require.NoError(t, g.Leader.View(func(state pebble.Reader) error {
-		return joining.service.PrepareSnapshot(t.Context(), state, joining.ListReplicas())
+		return joining.service.PrepareSnapshot(t.Context(), state, joining.ListReplicas(), false)
 	}))
 	require.Len(t, mesh.requestedIDs, 2)
 	g.members[0].isDown = true
 	joining.InstallSnapshot(g.Leader)
 	joining.requireBidSets()
+}
+
+// addOpenRounds submits one bid to each of count rounds.
+func (g *testGroup) addOpenRounds(count network.Round) {
+	var submissions []*bidlog.Submission
+	for offset := range count {
+		submissions = append(submissions, g.SealMany(g.NewSealer(100+offset).Encapsulate(g.DeriveKey("trader")), 1)...)
+	}
+	g.Submit(submissions...)
+}
+
+// A joining gateway has no vote until PrepareSnapshot returns.
+func TestSnapshotPrefetchesSmallOpenRoundsInBatches(t *testing.T) {
+	const openRoundCount = 40
+	g := newTestGroup(t, 10)
+	g.addOpenRounds(openRoundCount)
+	g.addMembers(1)
+	g.connectMember(g.AddReplica())
+	joining := g.members[1]
+	mesh := &recordingMesh{Mesh: joining}
+	joining.service.config.Mesh = mesh
+	require.NoError(t, g.Leader.View(func(state pebble.Reader) error {
+		return joining.service.PrepareSnapshot(t.Context(), state, joining.ListReplicas(), false)
+	}))
+	require.Less(t, len(mesh.requestedIDs), openRoundCount/2)
+	g.members[0].isDown = true
+	joining.InstallSnapshot(g.Leader)
+	for offset := range network.Round(openRoundCount) {
+		hashes, err := joining.ReadBidHashes(100+offset, 0)
+		require.NoError(t, err)
+		require.Len(t, hashes, 1)
+	}
+}
+
+func TestBackfillFetchesSmallOpenRoundsInTheBatchOfTheSettledOnes(t *testing.T) {
+	g := newTestGroup(t, 10)
+	g.addOpenRounds(40)
+	g.addMembers(1)
+	wiped, callCount := g.backfillWipedMember()
+	require.Equal(t, 1+1, callCount)
+	hashes, err := wiped.ReadBidHashes(139, 0)
+	require.NoError(t, err)
+	require.Len(t, hashes, 1)
 }

@@ -3,32 +3,10 @@ package repair
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-// A gateway has no vote until PrepareSnapshot returns.
-func TestSnapshotPrefetchesSmallOpenRoundsInBatches(t *testing.T) {
-	const openRoundCount = 40
-	g := newTestGroup(t, 10)
-	for offset := range network.Round(openRoundCount) {
-		g.Submit(g.SealMany(g.NewSealer(100+offset).Encapsulate(g.DeriveKey("trader")), 1)...)
-	}
-	g.addMembers(1)
-	g.connectMember(g.AddReplica())
-	joining := g.members[1]
-	mesh := &recordingMesh{Mesh: joining}
-	joining.service.config.Mesh = mesh
-	require.NoError(t, g.Leader.View(func(state pebble.Reader) error {
-		return joining.service.PrepareSnapshot(t.Context(), state, joining.ListReplicas())
-	}))
-	knownbug.ExpectFailure(t, "a gateway that needs a snapshot makes one call for each open round before it votes", func(t require.TestingT) {
-		require.Less(t, len(mesh.requestedIDs), openRoundCount/2)
-	})
-}
 
 func TestSalvageKeepsAnIntactRoundWithoutAnAnchorOrAnIDIndex(t *testing.T) {
 	g := newTestGroup(t, 0)

@@ -2,8 +2,9 @@
 // snapshot has omitted and what is damaged, newest first, and a segment that a read needs at once.
 //
 // Invariants:
-//   - A snapshot omits a segment only if its rounds have opened and a majority of the voters,
-//     without the receiver, has reported it as synced for this snapshot. The receiver syncs the
+//   - A voter syncs the bids of its log to its segments before a snapshot replaces that log.
+//   - Any other receiver omits a segment only if its rounds have opened and a majority of the voters,
+//     without the receiver, has reported it as synced for this snapshot. It syncs the
 //     other segments before Raft sees the snapshot (snapshot.go).
 //   - A voter is removed only while a majority of the remaining ones holds every segment (removal.go).
 //   - Only a member of the group is served.

@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,15 +27,15 @@ func (s *Repairer) InvalidateUnfinalizedSegments() error {
 
 // PrepareSnapshot implements replication.History.
 //
-// Accepting a snapshot acknowledges every entry in it, so Raft counts this gateway as a holder of their bids.
-// If it omitted segments without evidence, two lagging voters and a wiped one could form a majority while
-// two disks held the only copies.
-func (s *Repairer) PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity) error {
+// A snapshot has only committed entries, so a majority of the voters held their bids without this one's acknowledgement.
+// A lagging voter takes no copy from that majority and fetches nothing, because closes may be waiting for its vote.
+// Any other gateway may replace a holder or enlarge the majority.
+func (s *Repairer) PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity, isLaggingVoter bool) error {
 	view, err := bidlog.ReadView(state)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.store.QuarantineDivergedRounds(view), s.store.Sync()); err != nil {
+	if err := errors.Join(s.store.QuarantineDivergedRounds(view), s.store.Sync()); err != nil || isLaggingVoter {
 		return err
 	}
 	required := s.findRequired(ctx, view, voters)
@@ -88,6 +90,7 @@ func (s *Repairer) prefetchRounds(
 	describesRequiredRound := func(id segment.ID) bool {
 		return id.Kind == segment.KindArchive && len(settled.IntersectRange(id.GetRounds())) > 0
 	}
+	s.prefetchBatches(ctx, view, required.Bids.Subtract(settled))
 	err := s.prefetchSegments(ctx, view, voters, func(id segment.ID) bool {
 		return required.Contains(id) || describesRequiredRound(id)
 	})
@@ -135,7 +138,9 @@ func (s *Repairer) prefetchSegments(
 ) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(prefetchWorkerCount)
-	for id, extent := range view.Extents {
+	// Neighbouring rounds share a pack, and the store caches few of those.
+	for _, id := range slices.SortedFunc(maps.Keys(view.Extents), func(a, b segment.ID) int { return cmp.Compare(a.Round, b.Round) }) {
+		extent := view.Extents[id]
 		if matched, _ := s.prefetched.Load(id); !isRequired(id) || matched == extent {
 			continue
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // A round trip for each round would limit the backfill of small rounds to a few hundred a second.
-// So the settled rounds of which this disk has no byte are fetched many at a time, and each is verified in memory.
+// So the rounds of which this disk has no byte are fetched many at a time, and each is verified in memory.
 
 // RoundSize requests the first Size bytes of a round's bids.
 type RoundSize struct {
@@ -34,14 +34,20 @@ type roundExtent struct {
 	extent Extent
 }
 
-// PlanRepairBatches returns batches of at most maxBytes for those of rounds that are settled in the archive segment id.
+// PlanRepairBatches returns batches of at most maxBytes for rounds, which are in the range of the archive segment id.
 func (s *Store) PlanRepairBatches(id ID, rounds roundset.Set, maxBytes uint64) ([]*Batch, error) {
 	view := s.getSegmentView(id)
 	extents, err := s.readSettledExtents(id, view.extent)
-	return s.planBatches(view.version, extents, rounds.Subtract(view.Discarded), maxBytes), err
+	if err != nil {
+		return nil, err
+	}
+	for unsettled := range (Rounds{Bids: rounds.Subtract(roundset.New(1, view.SettledThrough))}).All() {
+		extents[unsettled] = s.GetExtent(unsettled)
+	}
+	return s.planBatches(view.version, extents, rounds.Subtract(view.Discarded), maxBytes), nil
 }
 
-// PlanPrefetchBatches is PlanRepairBatches for the result of ResolveArchive.
+// PlanPrefetchBatches is PlanRepairBatches for the unsettled rounds of a view that is not loaded yet, or for the result of ResolveArchive.
 func (s *Store) PlanPrefetchBatches(resolved View, rounds roundset.Set, maxBytes uint64) []*Batch {
 	return s.planBatches(s.getSegmentView(ID{}).version, resolved.Extents, rounds, maxBytes)
 }
@@ -57,7 +63,7 @@ func (s *Store) planBatches(version uint64, extents map[ID]Extent, rounds rounds
 		if _, err := s.files.measureSize(id); !errors.Is(err, datadir.ErrNotFound) || s.buffers.getEnd(id) > 0 {
 			continue
 		}
-		if byteCount += extent.Size; len(batches) == 0 || byteCount > maxBytes {
+		if byteCount += extent.Size; len(batches) == 0 || byteCount > maxBytes || len(batches[len(batches)-1].pending) == ArchiveRoundCount {
 			batches, byteCount = append(batches, &Batch{store: s, version: version}), extent.Size
 		}
 		last := batches[len(batches)-1]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/membership"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/store"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -41,6 +42,28 @@ func (c *Core) cancelStaleSnapshotTransfers() {
 			c.output.StaleSnapshots = append(c.output.StaleSnapshots, identity)
 		}
 	}
+}
+
+// CommitSnapshotPrefix makes a voter commit the entries of its log that snapshot includes. It reports whether it has
+// committed all of those, of which index is the last. message is the sender's.
+func (c *Core) CommitSnapshotPrefix(
+	from network.Identity, message *raftpb.Message, snapshot *peerpb.ReplicationAppliedState,
+) (index uint64, isCommitted bool) {
+	v, members := &c.view, snapshot.GetMembership()
+	if !membership.IsVoter(members, v.RaftID) || membership.GetGeneration(members) != membership.GetGeneration(v.Applied.GetMembership()) {
+		return 0, false
+	}
+	heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: message.From, To: message.To, Term: message.Term}
+	c.receiveRaftMessage(from, heartbeat)
+	c.handleReady()
+	index, isExact := v.FindSnapshotPrefix(snapshot)
+	// The leader's own heartbeats commit only entries that this replica has acknowledged in the leader's term.
+	if index > v.CommitIndex && v.LeaderID == message.GetFrom() && v.Term == message.GetTerm() && !v.IsFenced() {
+		heartbeat.Commit = &index
+		c.stepMessage(heartbeat)
+		c.handleReady()
+	}
+	return index, isExact && index <= v.CommitIndex
 }
 
 // OfferSnapshot reports whether Raft has taken staged, which it may not need. message is the sender's.

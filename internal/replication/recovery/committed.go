@@ -3,6 +3,7 @@ package recovery
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -68,12 +69,30 @@ func RecordTermEnd(applied *peerpb.ReplicationAppliedState, previousTerm uint64,
 	}
 }
 
-// ListCommittedTerms stops at the applied index, so that no peer expires history that this replica retains.
-func (v *View) ListCommittedTerms() CommittedTerms {
-	appliedIndex, terms := v.Applied.GetIndex(), CommittedTerms{}
-	for _, end := range v.Applied.GetTermEnds() {
+// FindSnapshotPrefix returns the last entry of the log that snapshot is known to include, and at least the commit index.
+// isExact is false if snapshot may include later ones too, because their term precedes those that it records.
+func (v *View) FindSnapshotPrefix(snapshot *peerpb.ReplicationAppliedState) (index uint64, isExact bool) {
+	terms := listTermEnds(snapshot)
+	terms[snapshot.GetTerm()] = snapshot.GetIndex()
+	index = terms.FindCommitIndex(v.Log, v.CommitIndex)
+	if _, last := v.Log.GetBounds(); index >= last.Index {
+		return index, true
+	}
+	nextTerm, err := v.Log.Term(index + 1)
+	return index, err == nil && nextTerm >= slices.Min(slices.Collect(maps.Keys(terms)))
+}
+
+func listTermEnds(applied *peerpb.ReplicationAppliedState) CommittedTerms {
+	terms := CommittedTerms{}
+	for _, end := range applied.GetTermEnds() {
 		terms[end.GetTerm()] = end.GetIndex()
 	}
+	return terms
+}
+
+// ListCommittedTerms stops at the applied index, so that no peer expires history that this replica retains.
+func (v *View) ListCommittedTerms() CommittedTerms {
+	appliedIndex, terms := v.Applied.GetIndex(), listTermEnds(v.Applied)
 	for index := appliedIndex; index > 0; index-- {
 		term, err := v.Log.Term(index)
 		if err != nil || index == appliedIndex && term != v.Applied.GetTerm() {

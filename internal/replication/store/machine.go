@@ -52,7 +52,9 @@ type History interface {
 	// PrepareSnapshot durably fetches the history that this replica must hold before
 	// it may vote with state, which came from a peer. voters are those of state's
 	// membership, and may include this node. After an error state is not used.
-	PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity) error
+	// With isLaggingVoter, this replica is one of them under its present Raft ID, and has applied every
+	// entry of its log that state includes. It then loses no copy with that log, once the history is synced.
+	PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity, isLaggingVoter bool) error
 	// InvalidateUnfinalizedSegments precedes PrepareSnapshot if state may lack commands that this replica
 	// has applied. What those can have written must be verified before it is used again.
 	InvalidateUnfinalizedSegments() error
@@ -66,13 +68,13 @@ type NoHistory struct{}
 
 func (NoHistory) Sync() error                          { return nil }
 func (NoHistory) InvalidateUnfinalizedSegments() error { return nil }
-func (NoHistory) PrepareSnapshot(context.Context, pebble.Reader, []network.Identity) error {
+func (NoHistory) PrepareSnapshot(context.Context, pebble.Reader, []network.Identity, bool) error {
 	return nil
 }
 func (NoHistory) IsHeldByMajority([]network.Identity) bool { return true }
 
 // PrepareHistory lets the history catch up with a state that came from a peer.
-func (s *Store) PrepareHistory(ctx context.Context, state *State, applied *peerpb.ReplicationAppliedState) error {
+func (s *Store) PrepareHistory(ctx context.Context, state *State, applied *peerpb.ReplicationAppliedState, isLaggingVoter bool) error {
 	// The history stores what it fetches in the layout of the directory's format.
 	if err := s.directory.RequireFormat(membership.GetFormat(applied.GetMembership())); err != nil {
 		return err
@@ -83,7 +85,7 @@ func (s *Store) PrepareHistory(ctx context.Context, state *State, applied *peerp
 		}
 	}
 	return state.View(func(reader pebble.Reader) error {
-		return s.history.PrepareSnapshot(ctx, reader, membership.ListVoterIdentities(applied.GetMembership(), 0))
+		return s.history.PrepareSnapshot(ctx, reader, membership.ListVoterIdentities(applied.GetMembership(), 0), isLaggingVoter)
 	})
 }
 

@@ -102,7 +102,7 @@ func (r *Repairer) buildState(ctx context.Context, target *pinnedIndex, pins map
 		return err
 	}
 	if err = r.copyState(ctx, state, target, r.listOtherIndexes(target, pins)); err == nil {
-		err = r.store.PrepareHistory(ctx, state, target.applied)
+		err = r.store.PrepareHistory(ctx, state, target.applied, false)
 	}
 	if failure := errors.Join(state.GetFailure(), state.Close()); failure != nil || err == nil {
 		return failure

@@ -25,6 +25,8 @@ type ReceiverConfig struct {
 	Log           *slog.Logger
 	ReceivedBytes prometheus.Counter
 	StopReplica   context.CancelCauseFunc
+	// ApplyPrefix reports whether the replica is a voter of the snapshot, and has applied each entry of its log that the snapshot includes.
+	ApplyPrefix func(context.Context, network.Identity, *raftpb.Message, *peerpb.ReplicationAppliedState) bool
 	// OfferToRaft reports whether Raft has taken the snapshot, which it may not need.
 	OfferToRaft func(context.Context, network.Identity, *raftpb.Message, *store.StagedSnapshot) (isAccepted bool, err error)
 }
@@ -178,7 +180,8 @@ func (r *Receiver) deleteStaging() error {
 func (r *Receiver) offerSnapshot(
 	ctx context.Context, from network.Identity, message *raftpb.Message, applied *peerpb.ReplicationAppliedState,
 ) error {
-	if err := r.config.Store.PrepareHistory(ctx, r.staging.state, applied); err != nil {
+	isLaggingVoter := r.config.ApplyPrefix(ctx, from, message, applied)
+	if err := r.config.Store.PrepareHistory(ctx, r.staging.state, applied, isLaggingVoter); err != nil {
 		return fmt.Errorf("fetch the history of the snapshot: %w", err)
 	}
 	staged := &store.StagedSnapshot{State: r.staging.state, Applied: applied, Installed: make(chan struct{})}
