@@ -7,5 +7,5 @@ Found by a model-run tester.
 - **Fix.** A gateway reads the sessions' last numbers for each batch, and refuses an overtaken bid after a catch-up, without an entry. A bid that still loses in the log, to a concurrent one with its ID or its number, keeps its payment.
 - **Options.** The charge alone would let anyone who holds an unstored bid drain its trader's budget, because positions are unsigned. The read alone would leave a trader's whole burst free in every commit: one bid of it takes the number, and the others are refunded.
 - **Cost.** One read of the state for each session of a batch.
-- **Not changed.** A bid that the log refuses as `PREDECESSOR_MISSING` or `ROUND_FULL` is still refunded. The SDK repeats the first kind after an election, and a second payment would refuse a trader that is within its rate. The second kind can be replayed without end.
+- **The same mistake elsewhere.** See [three more ways into the log](unpaid-log-entries.md).
 - **Tests.** `admission.TestOvertakenBidsDoNotEnterTheLogBeyondTheTradersRate`, `admission.TestBidThatLosesToAConcurrentOneOfItsTraderPays`.

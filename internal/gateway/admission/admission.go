@@ -123,6 +123,8 @@ type Outcome struct {
 	isEnrolled, isVerified bool
 	// heldAt is when the sequencer received the bid.
 	heldAt time.Time
+	// copiesSettled is nil unless the limiter has too many copies of the bid in flight. It is closed once it has none.
+	copiesSettled <-chan struct{}
 }
 
 // request is one call of SubmitBids.

@@ -157,9 +157,9 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 		return
 	}
 
-	outcomes, space := b.selectNotOvertaken(ctx, outcomes), b.GetSpace()
+	outcomes, space := b.selectWithRoom(ctx, b.selectNotOvertaken(ctx, outcomes)), b.GetSpace()
 	reserved, limited, excess := b.limiter.reserveBudgets(outcomes, space.BytesPerSecond/float64(b.DefaultBidsPerSecond), time.Now())
-	b.refuseUnlessStored(ctx, limited, bidlog.VerdictRateLimited)
+	b.refuseUnlessStored(ctx, b.selectWithoutSurplusCopies(ctx, limited), bidlog.VerdictRateLimited)
 	b.refuseUnlessStored(ctx, excess, bidlog.VerdictRoundShareUsed)
 	b.sequencer.resetOutdatedNumbers(b.Log.GetLoadCount())
 	ready, handOver := b.sequencer.selectReady(b.selectWithSpace(ctx, b.selectOutsideLostSets(ctx, b.selectTimely(ctx, reserved)), space))

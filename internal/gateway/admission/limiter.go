@@ -17,12 +17,15 @@ const (
 	sustainedBytesPerBid = 1 << 10
 	// limiterPruneInterval is how often closed rounds and the budgets of idle traders are dropped.
 	limiterPruneInterval = 20 * time.Second
+	// Every gateway writes each copy of a bid that enters the log. So one payment covers at most maxCopiesPerPayment
+	// copies in flight, and ends once the log has refused that many for a missing predecessor.
+	maxCopiesPerPayment = 4
 )
 
 // limiter holds each trader's budgets at this gateway: bids per second, bytes per second and bytes per round.
 //
 // A bid pays at its arrival, so the budgets keep growing while bids wait. It is refunded unless it
-// is or may be stored as new, or has lost to another bid of its trader in the log.
+// is or may be stored as new, or the log has refused it for another bid of its trader or for a missing predecessor.
 // Whoever replays a trader's signed bids therefore cannot drain its budget.
 type limiter struct {
 	mutex    sync.Mutex
@@ -36,9 +39,13 @@ type reservation struct {
 	copyCount int
 	isCharged bool
 	payment   *payment
-	// unknownAt, unless it is zero, is when a proposal of the bid last had an unknown outcome. The reservation
+	// unknownAt, unless it is zero, is when a proposal of the bid last had an unknown outcome or missed its predecessor. The reservation
 	// then outlasts its copies for at least limiterPruneInterval, so that a retry does not pay again.
 	unknownAt time.Time
+	// missedCount is how many copies the log has refused for a missing predecessor.
+	missedCount int
+	// copiesSettled is nil unless a further copy waits for copyCount to reach 0.
+	copiesSettled chan struct{}
 }
 
 type budget struct {
@@ -54,7 +61,7 @@ func newLimiter() *limiter {
 }
 
 // reserveBudgets splits outcomes by whether their traders' budgets allow them, and explains the others: limited
-// bids exceed a rate, and excess bids their trader's share of the round.
+// bids exceed a rate or have copiesSettled, and excess bids their trader's share of the round.
 // Unless it is 0, maxBytesPerBid lowers sustainedBytesPerBid. The caller must pass reserved to settleBudgets.
 func (l *limiter) reserveBudgets(
 	outcomes []*Outcome, maxBytesPerBid float64, now time.Time,
@@ -77,6 +84,14 @@ func (l *limiter) reserveBudgets(
 		}
 		current.setRates(int(outcome.bidsPerSecond), maxBytesPerBid)
 		shared := l.inFlight[outcome.Hash]
+		if shared.copyCount >= maxCopiesPerPayment || shared.copiesSettled != nil {
+			if shared.copiesSettled == nil {
+				shared.copiesSettled = make(chan struct{})
+				l.inFlight[outcome.Hash] = shared
+			}
+			outcome.copiesSettled, limited = shared.copiesSettled, append(limited, outcome)
+			continue
+		}
 		if shared.copyCount == 0 {
 			if share := current.getRoundShare(outcome); !share.hasRoom(outcome, current.getShareWeight(), now) {
 				share.openReserve()
@@ -151,6 +166,19 @@ func (l *limiter) markOutcomesUnknown(proposed []*Outcome, now time.Time) {
 	}
 }
 
+// keepPaymentsForRetries keeps settleBudgets from refunding missed, which the log has refused for a missing predecessor.
+// The SDK repeats such a bid after an election, and that must not pay again.
+func (l *limiter) keepPaymentsForRetries(missed []*Outcome, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, outcome := range missed {
+		shared := l.inFlight[outcome.Hash]
+		shared.unknownAt, shared.missedCount = now, shared.missedCount+1
+		shared.isCharged = shared.isCharged || shared.missedCount >= maxCopiesPerPayment
+		l.inFlight[outcome.Hash] = shared
+	}
+}
+
 // keepPayments keeps settleBudgets from refunding superseded, which every gateway has written before the log refused them
 // for another bid of their trader. A trader could otherwise send any number of those.
 func (l *limiter) keepPayments(superseded []*Outcome) {
@@ -180,6 +208,10 @@ func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough netwo
 		if shared.copyCount == 0 {
 			current.addReservations(outcome, -1)
 			current.endPayment(shared.payment, !shared.isCharged && shared.unknownAt.IsZero())
+			if shared.copiesSettled != nil {
+				close(shared.copiesSettled)
+				shared.copiesSettled = nil
+			}
 		}
 		if shared.copyCount == 0 && (shared.isCharged || shared.unknownAt.IsZero()) {
 			delete(l.inFlight, outcome.Hash)

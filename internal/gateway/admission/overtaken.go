@@ -37,34 +37,64 @@ func (b *batch) findOvertaken(outcomes []*Outcome) (map[*Outcome]bool, error) {
 	return isOvertaken, nil
 }
 
+// findWithoutRoom returns those of outcomes whose round takes no more bids of their trader in this replica's state.
+func (b *batch) findWithoutRoom(outcomes []*Outcome) (map[*Outcome]bool, error) {
+	if len(outcomes) == 0 {
+		return nil, nil
+	}
+	lacksRoom, err := b.Log.FindWithoutRoom(getSubmissions(outcomes))
+	if err != nil {
+		return nil, err
+	}
+	found := map[*Outcome]bool{}
+	for i, outcome := range outcomes {
+		if lacksRoom[i] {
+			found[outcome] = true
+		}
+	}
+	return found, nil
+}
+
 // selectNotOvertaken takes over the bids that the log is known to refuse as overtaken, and returns the others. Such a bid would pay
 // for its log entry, and positions are unsigned, so whoever replays it could otherwise drain its trader's budget.
 func (b *batch) selectNotOvertaken(ctx context.Context, outcomes []*Outcome) []*Outcome {
-	isOvertaken, _ := b.findOvertaken(outcomes) // After an error, the log decides.
-	var overtaken []*Outcome
+	return b.selectNotRefused(ctx, outcomes, b.findOvertaken, bidlog.VerdictOvertaken)
+}
+
+// selectWithRoom takes over the bids for full rounds, and returns the others. Such a bid is refunded, so it could enter the log without end.
+func (b *batch) selectWithRoom(ctx context.Context, outcomes []*Outcome) []*Outcome {
+	return b.selectNotRefused(ctx, outcomes, b.findWithoutRoom, bidlog.VerdictRoundFull)
+}
+
+// selectNotRefused gives verdict to the bids that findRefused returns before and after a catch-up, unless they are stored. It returns the others.
+func (b *batch) selectNotRefused(
+	ctx context.Context, outcomes []*Outcome, findRefused func([]*Outcome) (map[*Outcome]bool, error), verdict bidlog.Verdict,
+) []*Outcome {
+	isRefused, _ := findRefused(outcomes) // After an error, the log decides.
+	var refused []*Outcome
 	outcomes = slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
-		if isOvertaken[outcome] {
-			overtaken = append(overtaken, outcome)
+		if isRefused[outcome] {
+			refused = append(refused, outcome)
 		}
-		return isOvertaken[outcome]
+		return isRefused[outcome]
 	})
-	b.startTask(overtaken, func() error {
+	b.startTask(refused, func() error {
 		if err := b.Log.WaitCurrent(ctx); err != nil {
 			return err
 		}
-		// The numbers are read before the statuses, so that a copy which is stored in between is a duplicate.
-		isOvertaken, err := b.findOvertaken(overtaken)
+		// This read precedes that of the statuses, so that a copy which is stored in between is a duplicate.
+		isRefused, err := findRefused(refused)
 		if err == nil {
-			err = b.applyStatuses(overtaken)
+			err = b.applyStatuses(refused)
 		}
 		if err != nil {
 			return err
 		}
-		for _, outcome := range overtaken {
-			if outcome.Verdict == 0 && isOvertaken[outcome] {
-				outcome.decideByLog(bidlog.VerdictOvertaken)
+		for _, outcome := range refused {
+			if outcome.Verdict == 0 && isRefused[outcome] {
+				outcome.decideByLog(verdict)
 			} else if outcome.Verdict == 0 {
-				err = fmt.Errorf("read the last number of a session: %w", bidlog.ErrStateReplaced)
+				err = fmt.Errorf("confirm the refusal of a bid for %s: %w", outcome.DescribeSet(), bidlog.ErrStateReplaced)
 			}
 		}
 		return err

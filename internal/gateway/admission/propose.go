@@ -159,16 +159,19 @@ func (b *batch) proposeBids(ctx context.Context, outcomes []*Outcome, acquired c
 	} else if err != nil {
 		b.limiter.markOutcomesUnknown(proposed, time.Now())
 	}
-	var stored, superseded []*Outcome
+	var stored, superseded, missed []*Outcome
 	for i, verdict := range verdicts {
 		switch verdict {
 		case bidlog.VerdictStored:
 			stored = append(stored, proposed[i])
 		case bidlog.VerdictOvertaken, bidlog.VerdictIDConflict:
 			superseded = append(superseded, proposed[i])
+		case bidlog.VerdictPredecessorMissing:
+			missed = append(missed, proposed[i])
 		}
 	}
 	b.limiter.keepPayments(superseded)
+	b.limiter.keepPaymentsForRetries(missed, time.Now())
 	b.settleBudgets(outcomes, stored)
 	for i, verdict := range verdicts {
 		proposed[i].decideByLog(verdict)

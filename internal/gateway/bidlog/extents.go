@@ -53,14 +53,19 @@ func ReadView(state pebble.Reader) (view segment.View, err error) {
 			if len(value) != extentSize {
 				return false, fmt.Errorf("extent has %d bytes, expected %d", len(value), extentSize)
 			}
-			view.Extents[segment.ID{Kind: kind, Round: statekv.DecodeRound(key[1:])}] = segment.Extent{
-				Count: binary.BigEndian.Uint64(value), Size: binary.BigEndian.Uint64(value[8:]),
-				Sequence: binary.BigEndian.Uint64(value[16:]), RunningHash: network.Hash(value[24:]),
-			}
+			view.Extents[segment.ID{Kind: kind, Round: statekv.DecodeRound(key[1:])}] = decodeExtent(value)
 			return true, nil
 		}))
 	}
 	return view, err
+}
+
+// decodeExtent requires extentSize bytes.
+func decodeExtent(value []byte) segment.Extent {
+	return segment.Extent{
+		Count: binary.BigEndian.Uint64(value), Size: binary.BigEndian.Uint64(value[8:]),
+		Sequence: binary.BigEndian.Uint64(value[16:]), RunningHash: network.Hash(value[24:]),
+	}
 }
 
 // saveExtent copies the extent of a segment from the store to the state, after appends.

@@ -1,6 +1,7 @@
 package bidlog
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -65,29 +66,71 @@ func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *open
 	if !open.isLegacy {
 		quota, byteCount = segmentQuota, m.store.GetExtent(segment.GetBidsID(setKey)).Size
 	}
+	hasRoom, reservedNumber, err := quota.findRoom(batch, sealed, open, byteCount)
+	if err != nil || reservedNumber == 0 {
+		return hasRoom, err
+	}
+	return true, batch.Set(makeReservedKey(setKey, sealed.Trader), statekv.AppendUint64(nil, reservedNumber), nil)
+}
+
+// findRoom reports whether sealed fits into open, which has byteCount bytes. Unless reservedNumber is 0, it does so as that reserved bid of its trader.
+func (q roundQuota) findRoom(state pebble.Reader, sealed *bid.Sealed, open *openRound, byteCount uint64) (hasRoom bool, reservedNumber uint64, err error) {
 	switch {
 	case open.isFull:
-		return false, nil
-	case open.bidCount < quota.openBids && byteCount < quota.openBytes:
-		return true, nil
-	case open.bidCount >= quota.maxBids || byteCount+uint64(bid.MaxSealedSize) > quota.maxBytes:
-		return false, nil
+		return false, 0, nil
+	case open.bidCount < q.openBids && byteCount < q.openBytes:
+		return true, 0, nil
+	case open.bidCount >= q.maxBids || byteCount+uint64(bid.MaxSealedSize) > q.maxBytes:
+		return false, 0, nil
 	}
-	key := makeReservedKey(setKey, sealed.Trader)
-	count, err := statekv.ReadUint64(batch, key)
+	count, err := statekv.ReadUint64(state, makeReservedKey(setkey.GetBidKey(sealed), sealed.Trader))
 	if err != nil || count >= maxReservedBids {
-		return false, err
+		return false, 0, err
 	}
-	return true, batch.Set(key, statekv.AppendUint64(nil, count+1), nil)
+	return true, count + 1, nil
 }
+
+// FindWithoutRoom reports for each of submissions whether its round takes no more bids of its trader, in this replica's state.
+// It reports false for a round of format 1.
+func (l *Log) FindWithoutRoom(submissions []*Submission) ([]bool, error) {
+	lacksRoom, extents, isMarked := make([]bool, len(submissions)), map[network.Round]segment.Extent{}, map[network.Round]bool{}
+	return lacksRoom, l.group.View(func(state pebble.Reader) error {
+		for i, submission := range submissions {
+			key := submission.GetSetKey()
+			extent, isRead := extents[key]
+			if !isRead {
+				fullCount, fullErr := statekv.ReadUint64(state, makeFullKey(key))
+				err := statekv.ReadValue(state, statekv.MakeRoundKey(prefixBidsExtent, key), extentSize, func(value []byte) { extent = decodeExtent(value) })
+				if err := errors.Join(fullErr, err); err != nil {
+					return err
+				}
+				extents[key], isMarked[key] = extent, fullCount == math.MaxUint64
+			}
+			hasRoom, _, err := segmentQuota.findRoom(state, submission.Sealed, &openRound{bidCount: extent.Count, isFull: isMarked[key]}, extent.Size)
+			if err != nil {
+				return err
+			}
+			lacksRoom[i] = !hasRoom
+		}
+		return nil
+	})
+}
+
+// maxPointDeletions bounds the work of a close, which delays its anchor. Fewer keys are deleted one by one,
+// because each range deletion slows down the reads of its memtable.
+const maxPointDeletions = 1024
 
 // deleteRoundKeys deletes the keys under prefix of the rounds first to last, which are closing.
 func deleteRoundKeys(batch *pebble.Batch, prefix byte, first, last network.Round) error {
 	var keys [][]byte
-	err := statekv.ScanRange(batch, statekv.MakeRoundKey(prefix, first), statekv.MakeRoundKey(prefix, last+1), func(key, _ []byte) (bool, error) {
+	lower, upper := statekv.MakeRoundKey(prefix, first), statekv.MakeRoundKey(prefix, last+1)
+	err := statekv.ScanRange(batch, lower, upper, func(key, _ []byte) (bool, error) {
 		keys = append(keys, slices.Clone(key))
-		return true, nil
+		return len(keys) <= maxPointDeletions, nil
 	})
+	if err == nil && len(keys) > maxPointDeletions {
+		return batch.DeleteRange(lower, upper, nil)
+	}
 	for index := 0; index < len(keys) && err == nil; index++ {
 		err = batch.Delete(keys[index], nil)
 	}
