@@ -41,3 +41,31 @@ With 256 bytes, and busy connections last, half of the bids were.
 a proxy must still limit its clients. The released clients' overload above was not repeated.
 
 **Test.** `rawtcp.TestRequestOvertakesTheInputOfBusyConnections`.
+
+## Each kind of call
+
+Turns limit the calls, and not what one call costs. So I sent one kind after another for 8 s, with 1,000 concurrent calls at each of three gateways. The period was 250 ms and the margin 100.
+One trader had recorded a session in up to 1,001 buckets, as that many retained auctions would. All nodes and the client shared four cores of a loaded machine. One run each:
+
+| Flood | Anchored, of about 30 | Slowest opening, s | The gateways' CPU time, s |
+|---|---|---|---|
+| None | 30 | 0.01 | 1.8 |
+| `LookupSession` with a self-made key, before | 1 | 6.70 | 26.5 |
+| The same, after | 30 | 0.01 | 6.7 |
+| `GetInclusion` | 30 | 0.07 | 20.6 |
+| `GetBidHashes` | 30 | 0.06 | 18.8 |
+| `GetBidRoot` | 26 | 0.10 | 20.0 |
+| `GetProofs` | 17 | 0.38 | 25.2 |
+| `WatchRounds` | 30 | 0.02 | 4.6 |
+| `ListBids` | 30 | 0.03 | 14.5 |
+
+**`LookupSession`** opened two iterators for each bucket, and its flood even cost the group its leader. It now reads 64 buckets at a time with one iterator. Further steps are limited to 1,000 a second for each enrolled trader, and for all other keys together.
+Answering those keys without a read would tell a revoked trader that its journal is current. The cost is that a flood can fail a revoked trader's lookup, in a market with over 64 buckets.
+Tests: `bidlog.TestSessionLookupAsksForEachStepAfterTheFirst`, `api.TestKeysThatAreNotEnrolledShareOneBudgetOfSessionLookups`.
+
+**`HandOverLockAttestations`** answered anyone who names a removed keyper with 1 MiB of auction records, from the leader. All callers now share 2 MiB a second, and each answer has at least one record, so a keyper still advances.
+`archive.TestFloodOfHandoversGetsABoundedRateOfAuctionRecords` counted 12 MB without that limit. I did not flood real processes with this call. Its other work is still limited only to one core.
+
+**Still open.** Floods of `GetProofs` and `GetBidRoot` cost anchors. I did not separate the gateways' share of that from the registry's, which had the same cores.
+A rate for the proofs would not be enough: `GetBidRoot` costs little more than its request, and a rate that all callers share would let a flood slow down the archiver.
+The expected failure is `api.TestFloodOfAnonymousReadsGetsABoundedRateOfProofs`.

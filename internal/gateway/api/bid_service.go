@@ -30,8 +30,8 @@ type bidService struct {
 	trees            *bidtree.Cache
 	anchors          *anchoring.Service
 	getReplicaStatus func() replication.Status
-	// sessionWriteLimiters maps the network.Identity of an enrolled trader to its *rate.Limiter.
-	sessionWriteLimiters sync.Map
+	// These map the network.Identity of an enrolled trader to its *rate.Limiter.
+	sessionWriteLimiters, sessionStepLimiters sync.Map
 }
 
 func (s *bidService) LookupBid(ctx context.Context, request *connect.Request[tuvalov1.LookupBidRequest]) (*connect.Response[tuvalov1.LookupBidResponse], error) {

@@ -19,6 +19,18 @@ import (
 // A trader's journals each need up to three writes after a move or an upgrade, and otherwise none.
 const sessionWritesPerSecond, sessionWriteBurst = 20, 200
 
+// A lookup reads one bucket for each retained auction. The first bidlog.SessionLookupStep are free.
+const sessionStepsPerSecond, sessionStepBurst = 1000, 1000
+
+// getSessionStepLimiter returns one limiter for all keys that are not enrolled, because anyone can make up those.
+func (s *bidService) getSessionStepLimiter(trader network.Identity) *rate.Limiter {
+	if !s.log.IsEnrolled(trader) {
+		trader = network.Identity{}
+	}
+	limiter, _ := s.sessionStepLimiters.LoadOrStore(trader, rate.NewLimiter(sessionStepsPerSecond, sessionStepBurst))
+	return limiter.(*rate.Limiter)
+}
+
 func (s *bidService) LookupSession(ctx context.Context, request *connect.Request[tuvalov1.LookupSessionRequest],
 ) (*connect.Response[tuvalov1.LookupSessionResponse], error) {
 	var reader convert.Reader
@@ -41,7 +53,13 @@ func (s *bidService) LookupSession(ctx context.Context, request *connect.Request
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.LookupSessionResponse, error) {
 		response := new(tuvalov1.LookupSessionResponse)
 		return response, s.barrier.ConfirmDecision(ctx, func() (err error) {
-			if response.LastNumber, response.HasRelatedSession, err = s.log.LookupSession(ctx, trader, sessionID); err != nil {
+			admitStep := func() error {
+				if err := s.getSessionStepLimiter(trader).Wait(ctx); err != nil {
+					return fmt.Errorf("too many session lookups of trader %s, or of keys that are not enrolled; repeat the call later: %w", trader, err)
+				}
+				return nil
+			}
+			if response.LastNumber, response.HasRelatedSession, err = s.log.LookupSession(ctx, trader, sessionID, admitStep); err != nil {
 				return err
 			}
 			return s.log.RecordSession(ctx, session, func() error {

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
@@ -24,8 +25,12 @@ import (
 type HandoverService struct {
 	HandoverConfig
 	// calls limits the anonymous callers to one core.
-	calls *semaphore.Weighted
+	calls       *semaphore.Weighted
+	recordBytes *rate.Limiter
 }
+
+// recordBytesPerSecond bounds the auction records that all callers get beyond one for each call. They leave on the link of the leader's appends.
+const recordBytesPerSecond = 2 << 20
 
 // HandoverConfig holds a HandoverService's dependencies.
 type HandoverConfig struct {
@@ -39,7 +44,7 @@ type HandoverConfig struct {
 
 // NewHandoverService returns the service of config's archives.
 func NewHandoverService(config HandoverConfig) *HandoverService {
-	return &HandoverService{HandoverConfig: config, calls: semaphore.NewWeighted(1)}
+	return &HandoverService{HandoverConfig: config, calls: semaphore.NewWeighted(1), recordBytes: rate.NewLimiter(recordBytesPerSecond, recordBytesPerSecond)}
 }
 
 // HandOverAttestations stores the request's attestations, and names the next rounds that lack one of that keyper.
@@ -73,7 +78,7 @@ func (s *HandoverService) HandOverLockAttestations(
 			return err
 		}
 		response.Handover.Entry, response.Handover.TimeMs = nil, uint64(s.Now().UnixMilli())
-		response.Records = s.Auctions.ReadRecordsAfter(request.Msg.GetRecordIndex(), request.Msg.GetRosterVersion())
+		response.Records = s.readRecords(request.Msg)
 		response.IsCommitteeNeeded = slices.ContainsFunc(s.ListKeptRosters(), func(roster *network.Roster) bool {
 			_, isMember := roster.FindMember(network.RoleKeyper, keyper)
 			return isMember
@@ -84,6 +89,13 @@ func (s *HandoverService) HandOverLockAttestations(
 		return nil, err
 	}
 	return connect.NewResponse(response), nil
+}
+
+// readRecords never waits, so a flood shortens a keyper's answers without delaying them.
+func (s *HandoverService) readRecords(request *peerpb.HandOverLockAttestationsRequest) [][]byte {
+	return s.Auctions.ReadRecordsAfter(request.GetRecordIndex(), request.GetRosterVersion(), func(byteCount int) bool {
+		return s.recordBytes.AllowN(time.Now(), byteCount)
+	})
 }
 
 // serveKeyper stores the attestations of request in archive, and then calls answer with the keyper's last roster version.

@@ -2,13 +2,24 @@ package archive
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction/auctiontest"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -38,4 +49,27 @@ func TestHandoverAsksForSalvagedRoundsBehindTheCursor(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, response.GetNextRound())
 	}
+}
+
+func TestFloodOfHandoversGetsABoundedRateOfAuctionRecords(t *testing.T) {
+	source := auctiontest.New(t, networktest.New(t, networktest.Options{}))
+	for index := range 8 {
+		source.CommitCommands(2, source.NewCreate(fmt.Sprint("tender-", index), 20, 30))
+	}
+	records, err := auctionlog.Open(datadirtest.Open(t, vfs.NewMem()), func() *network.Chain { return source.Chain })
+	require.NoError(t, err)
+	require.NoError(t, records.Append(t.Context(), source.Records...))
+	synctest.Test(t, func(t *testing.T) {
+		service, request := NewHandoverService(HandoverConfig{Auctions: records}), &peerpb.HandOverLockAttestationsRequest{RosterVersion: math.MaxUint64}
+		require.Len(t, service.readRecords(request), len(source.Records))
+		byteCount := 0
+		for range 2000 {
+			answer := service.readRecords(request)
+			require.NotEmpty(t, answer)
+			byteCount += len(slices.Concat(answer[1:]...))
+		}
+		require.LessOrEqual(t, byteCount, recordBytesPerSecond)
+		time.Sleep(time.Second)
+		require.Len(t, service.readRecords(request), len(source.Records))
+	})
 }

@@ -1,9 +1,11 @@
 package bidlog
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -142,33 +144,81 @@ func expireAuctionSessions(batch *pebble.Batch, number auction.Number) error {
 	return batch.DeleteRange(statekv.MakeRoundKey(prefixSessionHistory, bucket), statekv.MakeRoundKey(prefixSessionHistory, bucket+1), nil)
 }
 
+// SessionLookupStep is how many buckets LookupSession reads at a time.
+const SessionLookupStep = 64
+
 // LookupSession returns the session's highest stored number, and whether another one with the same high 32 bits has any. It is linearizable.
-func (l *Log) LookupSession(ctx context.Context, trader network.Identity, sessionID uint64) (lastNumber uint64, hasRelated bool, _ error) {
+// Every retained auction may have a bucket, so it calls admitStep before each step but the first.
+func (l *Log) LookupSession(
+	ctx context.Context, trader network.Identity, sessionID uint64, admitStep func() error,
+) (lastNumber uint64, hasRelated bool, _ error) {
 	if err := l.WaitCurrent(ctx); err != nil {
 		return 0, false, err
 	}
-	err := l.group.View(func(state pebble.Reader) error {
-		for bucket := network.Round(0); ; bucket++ {
-			var isFound bool
-			err := statekv.ScanRange(state, statekv.MakeRoundKey(prefixSessionHistory, bucket), []byte{prefixSessionHistory + 1}, func(key, _ []byte) (bool, error) {
-				bucket, isFound = statekv.DecodeRound(key[1:]), true
-				return false, nil
-			})
-			if err != nil || !isFound {
-				return err
-			}
-			number, err := statekv.ReadUint64(state, makeSessionHistoryKey(bucket, trader, sessionID))
-			lower, upper := makeSessionHistoryKey(bucket, trader, sessionID&^lowBits), append(makeSessionHistoryKey(bucket, trader, sessionID|lowBits), 0)
-			if err := errors.Join(err, statekv.ScanRange(state, lower, upper, func(key, _ []byte) (bool, error) {
-				hasRelated = hasRelated || binary.BigEndian.Uint64(key[len(key)-8:]) != sessionID
-				return !hasRelated, nil
-			})); err != nil {
-				return err
-			}
-			lastNumber = max(lastNumber, number)
+	lookup, loadCount := sessionLookup{trader: trader, sessionID: sessionID}, l.GetLoadCount()
+	err := l.group.View(lookup.readStep)
+	for err == nil && !lookup.isComplete {
+		if err = admitStep(); err == nil {
+			err = l.group.View(lookup.readStep)
 		}
-	})
-	return lastNumber, hasRelated, err
+		if err == nil && l.GetLoadCount() != loadCount {
+			err = fmt.Errorf("look up a session: %w", ErrStateReplaced)
+		}
+	}
+	return lookup.lastNumber, lookup.hasRelated, err
+}
+
+// sessionLookup may read each step from a later state, because a key's number only grows until its bucket expires.
+type sessionLookup struct {
+	trader     network.Identity
+	sessionID  uint64
+	nextBucket network.Round
+
+	lastNumber             uint64
+	hasRelated, isComplete bool
+}
+
+func (s *sessionLookup) readStep(state pebble.Reader) (err error) {
+	iterator, err := state.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixSessionHistory}, UpperBound: []byte{prefixSessionHistory + 1}})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for range SessionLookupStep {
+		if s.isComplete = !iterator.SeekGE(statekv.MakeRoundKey(prefixSessionHistory, s.nextBucket)); s.isComplete {
+			return iterator.Error()
+		}
+		bucket := statekv.DecodeRound(iterator.Key()[1:])
+		if err := s.readBucket(iterator, bucket); err != nil {
+			return err
+		}
+		s.nextBucket = bucket + 1
+	}
+	return nil
+}
+
+func (s *sessionLookup) readBucket(iterator *pebble.Iterator, bucket network.Round) error {
+	key := makeSessionHistoryKey(bucket, s.trader, s.sessionID)
+	relatedPrefix := key[:len(key)-4]
+	isRelated := func() bool { return iterator.Valid() && bytes.HasPrefix(iterator.Key(), relatedPrefix) }
+	if iterator.SeekGE(relatedPrefix); !isRelated() {
+		return iterator.Error()
+	}
+	if !bytes.Equal(iterator.Key(), key) {
+		if s.hasRelated = true; !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
+			return iterator.Error()
+		}
+	}
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return err
+	} else if len(value) < 8 {
+		return fmt.Errorf("read key %x: value has %d bytes, expected at least 8", key, len(value))
+	}
+	s.lastNumber = max(s.lastNumber, binary.BigEndian.Uint64(value))
+	iterator.Next()
+	s.hasRelated = s.hasRelated || isRelated()
+	return iterator.Error()
 }
 
 // RecordSession makes LookupSession find session until its round or auction expires. It follows that call, which makes the replica current.

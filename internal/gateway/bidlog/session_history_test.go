@@ -1,6 +1,7 @@
 package bidlog_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 
@@ -22,7 +23,7 @@ func TestSessionKeepsItsHighestNumberUntilItsRoundsExpire(t *testing.T) {
 	}
 	requireLookup := func(sessionID, expectedNumber uint64, expectsRelated bool) {
 		t.Helper()
-		number, hasRelated, err := c.Leader.LookupSession(t.Context(), network.GetIdentity(c.trader), sessionID)
+		number, hasRelated, err := c.Leader.LookupSession(t.Context(), network.GetIdentity(c.trader), sessionID, nil)
 		require.NoError(t, err)
 		require.Equal(t, []any{expectedNumber, expectsRelated}, []any{number, hasRelated})
 	}
@@ -54,7 +55,7 @@ func TestRecordedSessionIsWrittenOnceAndLowersNoNumber(t *testing.T) {
 			writeCount++
 			return nil
 		}))
-		number, _, err := c.Leader.LookupSession(t.Context(), session.Trader, session.SessionID)
+		number, _, err := c.Leader.LookupSession(t.Context(), session.Trader, session.SessionID, nil)
 		require.NoError(t, err)
 		require.Equal(t, []any{expectedNumber, expectedWriteCount}, []any{number, writeCount})
 	}
@@ -89,7 +90,7 @@ func TestAuctionsSessionOutlastsItsClosingRoundAndExpiresWithTheAuction(t *testi
 		requireNumbers := func(expected ...uint64) {
 			t.Helper()
 			for index, sessionID := range []uint64{storedID, recordedID, unknownID} {
-				number, _, err := c.Leader.LookupSession(ctx, trader, sessionID)
+				number, _, err := c.Leader.LookupSession(ctx, trader, sessionID, nil)
 				require.NoError(t, err)
 				require.Equal(t, expected[index], number)
 			}
@@ -102,4 +103,39 @@ func TestAuctionsSessionOutlastsItsClosingRoundAndExpiresWithTheAuction(t *testi
 		require.NoError(t, c.Leader.ExpireAuction(ctx, c.listRetained()[0]))
 		requireNumbers(0, 0, 0)
 	})
+}
+
+func TestSessionLookupAsksForEachStepAfterTheFirst(t *testing.T) {
+	const sessionID, stepCount = 1<<63 + 5, 3
+	const bucketCount = stepCount*bidlog.SessionLookupStep - 1
+	c := newAuctionCluster(t)
+	c.ActiveFormat = bidlog.SessionHistoryFormat
+	trader := network.GetIdentity(c.trader)
+	recordSession := func(bucket network.Round, sessionID uint64) {
+		session := bidlog.SessionKey{Round: bucket<<16 + 1, Trader: trader, SessionID: sessionID}
+		require.NoError(t, c.Leader.RecordSession(t.Context(), session, func() error { return nil }))
+	}
+	for bucket := range network.Round(bucketCount) {
+		recordSession(bucket, sessionID+1<<32)
+	}
+	requireLookup := func(sessionID, expectedNumber uint64, expectsRelated bool) {
+		t.Helper()
+		admittedCount := 0
+		number, hasRelated, err := c.Leader.LookupSession(t.Context(), trader, sessionID, func() error {
+			admittedCount++
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, []any{expectedNumber, expectsRelated, stepCount - 1}, []any{number, hasRelated, admittedCount})
+	}
+	requireLookup(sessionID, 0, false)
+	recordSession(bucketCount-1, sessionID)
+	requireLookup(sessionID, 1, false)
+	recordSession(bucketCount-1, sessionID+1)
+	requireLookup(sessionID, 1, true)
+	requireLookup(sessionID+1, 1, true)
+	requireLookup(sessionID+2, 0, true)
+
+	_, _, err := c.Leader.LookupSession(t.Context(), trader, sessionID, func() error { return context.DeadlineExceeded })
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

@@ -203,9 +203,10 @@ func (c *Copy) readBatch(afterIndex uint64) *peerpb.AuctionRecords {
 }
 
 // ReadRecordsAfter returns the next batch of records, as far as they need no roster after rosterVersion.
-func (c *Copy) ReadRecordsAfter(index, rosterVersion uint64) (records [][]byte) {
+// Each record after the first needs the consent of admitBytes.
+func (c *Copy) ReadRecordsAfter(index, rosterVersion uint64, admitBytes func(byteCount int) bool) (records [][]byte) {
 	for offset, encoded := range c.readBatch(index).GetRecords() {
-		if c.ReadRecord(index+uint64(offset)+1).RegistryVersion > rosterVersion {
+		if offset > 0 && !admitBytes(len(encoded)) || c.ReadRecord(index+uint64(offset)+1).RegistryVersion > rosterVersion {
 			break
 		}
 		records = append(records, encoded)
