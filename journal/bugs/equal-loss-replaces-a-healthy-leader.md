@@ -60,4 +60,4 @@ real nodes, and such loss also causes elections by other means.
 **Tests.** `election.TestEqualRandomLossDoesNotMakeAMajorityReportTheLeader`, `TestEqualLossInBothDirectionsDoesNotMakeAMajorityReportTheLeader`, `TestStartOfEqualLossRarelyMakesAMajorityReportTheLeader`,
 `replication.TestRepeatedRetransmissionsOnLinksThatAreLossyForEverybodyCauseNoElection`
 
-`replication.TestLongStallOfLinksThatAreLossyForEverybodyCausesNoElection` is an expected failure. It shows one cause of the elections at 20%: a stall of all links that outlasts the quorum check.
+`replication.TestLongStallOfLinksThatAreLossyForEverybodyCausesNoElection` is an expected failure. It shows one cause of the elections at 20%: a stall of all links that outlasts the quorum check. [Suspending that check](../replication-failover.md#no-quorum-check-under-loss-not-kept) was tried.

@@ -32,7 +32,7 @@ A leader that pauses twice within some seconds, for 0.4 s or more, while its fol
 
 **Tests.** `replication.TestLeaderWithLossyLinksIsReplaced`, `TestLeaderThatLosesOnlyIncomingPacketsIsReplaced`, `TestLinksThatAreLossyForEverybodyCauseNoElection`
 
-**Still open.** The script that found this bug drops 22% of each successive leader's packets for 120 s. At 33970291 its slowest round took 1.7 s. At f47282cb one of 127 rounds took over 3 s,
+**Late reports.** The script that found this bug drops 22% of each successive leader's packets for 120 s. At 33970291 its slowest round took 1.7 s. At f47282cb one of 127 rounds took over 3 s,
 and the next slowest 2.75 s. Of eight more runs there, one had three late rounds, the slowest after 5.1 s.
 No change between those commits concerns the choice of a leader, so I take it for chance. One cause is the time that the followers need: up to 3.5 s in 50 runs of a model.
-`election.TestMajorityReportsALeaderWithLossyLinksBeforeARoundIsLate` is an expected failure. No fix was tried.
+`election.TestMajorityReportsALeaderWithLossyLinksBeforeARoundIsLate` showed that. A link that stalls for a second is [now reported at once](../replication-failover.md#the-comparison-of-links-two-corrections), and the test passes.

@@ -27,7 +27,7 @@ The node simulation ran five gateways for 40 s at 30 bids/s and a period of 500 
 
 **Cost.** Between regions, a leader that alone loses 5% is replaced after about 100 s instead of 3.
 
-**What remains.** In the model, 5% between regions still replaces a leader now and then, and 3% does at shorter distances. Neither the model nor the simulation has TCP's fast retransmission,
+**What remained.** In the model, 5% between regions still replaced a leader now and then, and 3% did at shorter distances. [A later change](../replication-failover.md#the-comparison-of-links-two-corrections) leaves that only in the first seconds of a loss within one site. Neither the model nor the simulation has TCP's fast retransmission,
 which shortens the gaps of a busy link, most of all over a short distance. Real processes were not measured.
 
 **Tests.** `election.TestLowEqualLossBetweenRegionsDoesNotMakeAMajorityReportABusyLeader` failed before. `TestMajorityReportsALeaderWithLossyLinksAtAnyDistance` covers the upper bound.

@@ -9,11 +9,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
-func TestEqualLossOfFivePercentBetweenRegionsDoesNotMakeAMajorityReportTheLeader(t *testing.T) {
-	const duration = 5 * time.Minute
+func TestStartOfEqualLossInOneSiteDoesNotMakeAMajorityReportABusyLeader(t *testing.T) {
+	const duration = 10 * time.Second
 	shortest := duration
-	for seed := range uint64(5) {
-		shortest = min(shortest, measureTimeToReport(seed, duration, 80*time.Millisecond, 0.05, 0.05))
+	for seed := range uint64(50) {
+		shortest = min(shortest, measureTimeToReport(seed, duration, 0, 0.05, 0.05))
 	}
-	knownbug.ExpectFailure(t, "the leader's busier links look lossier than the others", func(t require.TestingT) { require.Equal(t, duration, shortest) })
+	knownbug.ExpectFailure(t, "the leader's busier links show the loss before the others do", func(t require.TestingT) { require.Equal(t, duration, shortest) })
 }

@@ -25,6 +25,9 @@ const (
 	// the leader's busy links have many gaps, and between regions an election costs more than those. The upper bound
 	// is above the mean at 3% of loss, and far below that at 20%. See journal/bugs/low-loss-between-regions.md.
 	minLatenessThreshold, maxLatenessThreshold = 15 * time.Millisecond, 80 * time.Millisecond
+	// latenessPerGap is added for each gap of the links to a majority. Their losses would delay the next leader too, and
+	// more than they delay its statuses now, because a busy link sends more packets. See journal/replication-failover.md.
+	latenessPerGap = 60 * time.Millisecond
 	// latenessDecayDivisor gives the means a time constant of 40 ticks, two seconds.
 	latenessDecayDivisor = 40
 	// maxLatenessSample bounds the time for which a mean recalls an absence.
@@ -38,6 +41,10 @@ const (
 	gapFactor           = 2
 	// minCommonGapCount is what about 5% of loss cause.
 	minCommonGapCount = 4
+	// A long gap counts only once, and holds back the count of the other direction. So a link whose status has been overdue for
+	// stallTickCount ticks, one second, is reported at once if the links to a majority have at most maxLossFreeGapCount gaps.
+	stallTickCount      = 20
+	maxLossFreeGapCount = 0.5
 	// resetTickCount lets a reported voter's links reach minReportedGapCount again after a reset, if they stay lossy.
 	resetTickCount = 60
 	// minDownSilence is the silence from which a voter counts as down. Its link has no further gaps, but is part of no majority.
@@ -58,7 +65,8 @@ func (l *Lateness) addSample(sample time.Duration) {
 // linkLateness describes the link to one voter.
 type linkLateness struct {
 	incoming, outgoing Lateness
-	isLate             bool
+	// lateTickCount is the length of the current gap. It excludes this process's own pauses.
+	lateTickCount int
 	// resetTicks counts down from the last reset. Until it is 0, a report from before the reset stays.
 	resetTicks int
 	isReported bool
@@ -83,10 +91,12 @@ func (l *links) RecordLateness(samples map[uint64]time.Duration, roundTrip time.
 		link := previous[raftID]
 		link.incoming.addSample(sample)
 		link.outgoing.addSample(0) // The report of a voter that has stopped must expire.
-		if sample > 0 && !link.isLate {
+		if link.lateTickCount++; sample == 0 {
+			link.lateTickCount = 0
+		} else if link.lateTickCount == 1 {
 			link.incoming.GapCount++
 		}
-		link.isLate, link.resetTicks = sample > 0, max(0, link.resetTicks-1)
+		link.resetTicks = max(0, link.resetTicks-1)
 		l.lateness[raftID], gapCounts = link, append(gapCounts, link.getGapCount())
 		if sample < minDownSilence {
 			upGapCounts = append(upGapCounts, link.getGapCount())
@@ -99,9 +109,10 @@ func (l *links) RecordLateness(samples map[uint64]time.Duration, roundTrip time.
 	slices.Sort(gapCounts)
 	l.majorityGapCount = gapCounts[majoritySize-1]
 	minGapCount := minReportedGapCount/float64(majoritySize) + gapFactor*l.majorityGapCount
-	latenessThreshold := min(max(roundTrip, minLatenessThreshold), maxLatenessThreshold)
+	latenessThreshold := min(max(roundTrip, minLatenessThreshold), maxLatenessThreshold) + time.Duration(l.majorityGapCount*float64(latenessPerGap))
 	for raftID, link := range l.lateness {
-		link.isReported = link.isReported && link.resetTicks > 0 ||
+		isStalled := link.lateTickCount >= stallTickCount && samples[raftID] < minDownSilence && l.majorityGapCount <= maxLossFreeGapCount
+		link.isReported = link.isReported && link.resetTicks > 0 || isStalled ||
 			link.getGapCount() >= minGapCount && link.incoming.Mean+link.outgoing.Mean >= latenessThreshold
 		if l.lateness[raftID] = link; link.isReported {
 			l.lossyIDs = append(l.lossyIDs, raftID)

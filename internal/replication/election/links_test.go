@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
 const latenessTickInterval = 50 * time.Millisecond
@@ -207,7 +205,21 @@ func TestMajorityReportsALeaderWithLossyLinksBeforeARoundIsLate(t *testing.T) {
 	for seed := range uint64(50) {
 		longest = max(longest, measureTimeToReport(seed, time.Minute, 0, 0.22, 0))
 	}
-	knownbug.ExpectFailure(t, "the followers can need over 3 s of statuses to report a leader that loses 22% of its packets", func(t require.TestingT) {
-		require.Less(t, longest, 3*time.Second)
-	})
+	require.Less(t, longest, 3*time.Second)
+}
+
+func TestEqualLossOfFivePercentBetweenRegionsDoesNotMakeAMajorityReportTheLeader(t *testing.T) {
+	const duration = 5 * time.Minute
+	shortest := duration
+	for seed := range uint64(5) {
+		shortest = min(shortest, measureTimeToReport(seed, duration, 80*time.Millisecond, 0.05, 0.05))
+	}
+	require.Equal(t, duration, shortest)
+}
+
+// A resumed process may read some peers' statuses before its first tick, and the leader's after it.
+func TestOwnPauseIsNoStallOfALink(t *testing.T) {
+	var voter links
+	voter.RecordLateness(map[uint64]time.Duration{0: 2 * time.Second, 1: 0}, 0)
+	require.Empty(t, voter.ListLossyPeers())
 }
