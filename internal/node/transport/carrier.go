@@ -143,7 +143,9 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 	case Bulk:
 		congestion.SelectForThroughput(socket) // Only this lane has large responses.
 	case Raft:
-		frames = raftLaneStream{stream, source}
+		raftLane := &raftLaneStream{ReadWriter: stream, source: source}
+		source.inboundRaftLane.Store(raftLane)
+		frames = raftLane
 	}
 	conn := newFramedConnection(frames, socket, lane)
 	conn.level = level

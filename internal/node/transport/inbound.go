@@ -57,6 +57,7 @@ func (p *peer) serve(conn connection, lane Lane) {
 		p.limitPendingDial()
 		wakeup.Signal(p.redial)
 		p.raftLaneSilentIntervals.Store(0) // The peer is about to dial that lane too.
+		p.inboundRaftLane.Store(nil)
 		if p.liveInboundCount.Add(1) > 1 {
 			p.symptoms.replacement.record("")
 		}

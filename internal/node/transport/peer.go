@@ -44,6 +44,8 @@ type peer struct {
 	silentIntervals atomic.Int32
 	// raftLaneSilentIntervals counts monitor intervals since bytes arrived on the Raft lane that the peer has dialled.
 	raftLaneSilentIntervals atomic.Int32
+	// inboundRaftLane is that lane, or nil if the peer has not dialled it since its live lane.
+	inboundRaftLane atomic.Pointer[raftLaneStream]
 	// liveInboundCount is the number of connections from the peer that are being served on the live lane.
 	liveInboundCount atomic.Int32
 	symptoms         peerSymptoms

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"io"
+	"sync/atomic"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -18,7 +19,8 @@ const (
 
 	// These count monitor intervals. raftLaneStallAfter covers two retransmissions of one packet between regions.
 	raftLaneStallAfter = 3
-	raftLaneTimeout    = 10
+	// raftLaneTimeout also ends a lane that no handshake overtakes, or whose handler blocks.
+	raftLaneTimeout = 10
 )
 
 // isControl reports whether a message or request of a kind of the Raft lane must not wait for commands.
@@ -63,10 +65,29 @@ func (p *peer) checkRaftLane() {
 	}
 	// The ping also keeps the lane connected, so a new leader's first append needs no handshake.
 	current.getLink(Raft).queue.push(frame{frameType: framePing})
-	if silentIntervals%raftLaneTimeout == 0 {
+	if lane := p.inboundRaftLane.Load(); silentIntervals%raftLaneTimeout == 0 || (lane != nil && lane.checkOvertaken(current, silentIntervals)) {
 		// The peer cannot see that its lane is dead. Without its live connection it dials all lanes again.
 		p.closeLiveInbound()
 	}
+}
+
+// checkOvertaken reports whether the lane has stalled although a new handshake with the peer has succeeded meanwhile.
+// A slow link or a paused peer delays that handshake too. The silence of a blocked handler says nothing about the lane.
+func (s *raftLaneStream) checkOvertaken(current *session, silentIntervals int32) bool {
+	switch mesh := s.source.mesh; {
+	case silentIntervals < raftLaneStallAfter || !s.isReading.Load():
+		s.isOvertaken.Store(false)
+	case s.isOvertaken.Load():
+		mesh.config.Log.Info("the Raft lane delivers nothing, although the peer answers on a new connection", "peer", s.source.Name)
+		return s.source.inboundRaftLane.CompareAndSwap(s, nil)
+	case !s.isProbing.Swap(true):
+		mesh.goroutines.Go(func() {
+			defer s.isProbing.Store(false)
+			_, err := mesh.probeAddress(current.ctx, s.source.Identity, current.address)
+			s.isOvertaken.Store(err == nil)
+		})
+	}
+	return false
 }
 
 func (p *peer) closeLiveInbound() {
@@ -81,9 +102,13 @@ func (p *peer) closeLiveInbound() {
 type raftLaneStream struct {
 	io.ReadWriter
 	source *peer
+	// isReading is true while Read waits for bytes. isProbing and isOvertaken are as in linkCheck.
+	isReading, isProbing, isOvertaken atomic.Bool
 }
 
-func (s raftLaneStream) Read(buffer []byte) (int, error) {
+func (s *raftLaneStream) Read(buffer []byte) (int, error) {
+	s.isReading.Store(true)
+	defer s.isReading.Store(false)
 	count, err := s.ReadWriter.Read(buffer)
 	if count > 0 {
 		s.source.raftLaneSilentIntervals.Store(0)

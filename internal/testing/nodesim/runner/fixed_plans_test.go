@@ -20,7 +20,6 @@ const maxOpenBugSeedCount = 10
 
 // openBugs holds the only check that each of these plans may fail, and must.
 var openBugs = map[string]struct{ check, description string }{
-	"dropped-raft-lanes":        {"late_opening", "a silently dropped Raft lane is replaced only after 5 s"},
 	"restore-before-a-decision": {"undecided_round", "a restore of both groups makes an unanchored round undecided for good, without a mark"},
 }
 
