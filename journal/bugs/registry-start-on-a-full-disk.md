@@ -27,7 +27,10 @@ A commit's frame replaces the previous marker, so the first write that a full di
 the clock had started. The tests had missed it, because they filled the disk of a stopped node. The auction log opens in the same way.
 
 `Open` now rewrites and syncs the last frame in place, and leaves its marker to a later start if no page is free. With three of five full disks, 8 rounds in 8 s were released instead of 0.
-A copy-on-write file system needs space for that rewrite too, so a node there still waits. A mere fsync would need none, but proves nothing after a failed one.
+
+A copy-on-write file system needs space for that rewrite too, so a node there still waited. A mere fsync needs none, but proves nothing after a failed one.
+If the rewrite finds no space, `Open` now syncs the file and reads the frame back with direct I/O. The node waits only if that fails or finds other bytes.
+This was found by reading and tested in models of the file system and the page cache, not on ZFS or Btrfs. Where direct I/O is not supported, the read is buffered, and only the fsync counts.
 
 ## Cost
 
@@ -35,4 +38,5 @@ An error other than a full disk now ends the node just after its start instead o
 
 ## Test
 
-`TestNodeStartsOnAFullDiskAndRejoinsOnceSpaceIsFreed`, `TestNodeWithADamagedBindingStartsOnAFullDiskAndRewritesItLater` and `framelog.TestOpenNeedsNoSpaceAfterACommitHasFilledTheDisk`
+`TestNodeStartsOnAFullDiskAndRejoinsOnceSpaceIsFreed`, `TestNodeWithADamagedBindingStartsOnAFullDiskAndRewritesItLater`, `framelog.TestOpenNeedsNoSpaceAfterACommitHasFilledTheDisk`,
+`framelog.TestOpenNeedsNoSpaceOnACopyOnWriteFileSystem` and `framelog.TestOpenOnAFullCopyOnWriteFileSystemTrustsNoCachedFrame`

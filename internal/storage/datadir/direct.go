@@ -1,8 +1,10 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -50,6 +52,24 @@ func (f *directRetryFile) ReadAt(data []byte, offset int64) (int, error) {
 		return count, err
 	}
 	return count, nil
+}
+
+// IsOnDisk reports whether a read past the page cache finds the blocks of expected at offset, which is a multiple of BlockSize.
+// After an fsync, that shows them durable even if an earlier fsync has failed.
+func (d *Directory) IsOnDisk(name string, expected []byte, offset int64) bool {
+	file, err := d.GetNonBlockingFS().Open(d.Join(name), DirectIO)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	block := newAlignedBlock()
+	for part := range slices.Chunk(expected, BlockSize) {
+		if size, _ := file.ReadAt(block, offset); !bytes.HasPrefix(block[:size], part) {
+			return false
+		}
+		offset += BlockSize
+	}
+	return true
 }
 
 // newAlignedBlock returns a buffer that direct I/O accepts.

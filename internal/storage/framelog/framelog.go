@@ -16,6 +16,7 @@
 //   - A commit is recovered entirely or not at all.
 //   - Everything that Open returns is durable.
 //   - Open of an existing log needs no free page, so a node can start on a disk that a commit has filled.
+//     Only a copy-on-write file system whose page cache holds a frame that a failed writeback has left needs some.
 //
 // Invalid pages before a valid frame are damage, and those at the end are a torn write. Open skips both. It does
 // not detect a truncated or deleted file, whose shares are obtained again when they are needed. A user that cannot
@@ -24,7 +25,6 @@ package framelog
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -148,32 +148,40 @@ func (l *Log) adoptFile(file *logFile, scan *fileScan) error {
 	if scan.isConfirmed && len(scan.damagedPages) == 0 {
 		return nil
 	}
-	return l.directory.ModifyFile(file.name, func(handle vfs.File) error {
-		for _, offset := range scan.damagedPages {
-			if err := l.writeFrame(handle, file.name, frame{offset: offset}); err != nil {
-				return err
-			}
-		}
-		if scan.isConfirmed {
-			return nil
-		}
-		// The last frame may exist only in the page cache. An fsync alone is not
-		// enough: after a failed fsync, Linux marks the unwritten pages clean.
-		last := scan.frames[len(scan.frames)-1]
-		if l.isOutOfSpace(file.name, last.getEnd()) {
-			return l.syncFrame(handle, file.name, last) // A later Open writes the marker.
-		}
-		return l.commitFrame(handle, file.name, last)
-	})
+	if l.repairWithoutWaiting(file.name, scan) {
+		return nil
+	}
+	return l.directory.ModifyFile(file.name, func(handle vfs.File) error { return l.repairFile(handle, file.name, scan) })
 }
 
-// isOutOfSpace tries to allocate the page at offset, without waiting for space. It leaves other errors to the page's write.
-func (l *Log) isOutOfSpace(name string, offset int) bool {
-	handle, err := l.directory.OpenNonBlocking(name)
-	if err == nil {
-		err = errors.Join(handle.Preallocate(int64(offset), pageSize), handle.Close())
+// repairFile overwrites the damaged pages of scan, and confirms its last frame.
+func (l *Log) repairFile(handle vfs.File, name string, scan *fileScan) error {
+	for _, offset := range scan.damagedPages {
+		if err := l.writeFrame(handle, name, frame{offset: offset}); err != nil {
+			return err
+		}
 	}
-	return datadir.IsOutOfSpace(err)
+	if scan.isConfirmed {
+		return nil
+	}
+	// The last frame may exist only in the page cache. An fsync alone is not
+	// enough: after a failed fsync, Linux marks the unwritten pages clean.
+	return l.commitFrame(handle, name, scan.frames[len(scan.frames)-1])
+}
+
+// repairWithoutWaiting reports whether the frames of scan are durable. What finds no space is left to a later Open.
+// A copy-on-write file system needs space even to rewrite a frame, but none to sync it and read it back from the disk.
+func (l *Log) repairWithoutWaiting(name string, scan *fileScan) (isDurable bool) {
+	handle, err := l.directory.OpenNonBlocking(name)
+	if err != nil {
+		return false
+	}
+	err = l.repairFile(handle, name, scan)
+	isDurable = err == nil
+	if last := scan.frames[len(scan.frames)-1]; datadir.IsOutOfSpace(err) {
+		isDurable = scan.isConfirmed || (handle.SyncData() == nil && l.directory.IsOnDisk(name, last.encode(l.directory, name), int64(last.offset)))
+	}
+	return handle.Close() == nil && isDurable
 }
 
 func (l *Log) writeFrame(handle vfs.File, name string, f frame) error {
@@ -181,15 +189,11 @@ func (l *Log) writeFrame(handle vfs.File, name string, f frame) error {
 	return err
 }
 
-func (l *Log) syncFrame(handle vfs.File, name string, f frame) error {
+func (l *Log) commitFrame(handle vfs.File, name string, f frame) error {
 	if err := l.writeFrame(handle, name, f); err != nil {
 		return err
 	}
-	return handle.SyncData()
-}
-
-func (l *Log) commitFrame(handle vfs.File, name string, f frame) error {
-	if err := l.syncFrame(handle, name, f); err != nil {
+	if err := handle.SyncData(); err != nil {
 		return err
 	}
 	return l.writeFrame(handle, name, frame{offset: f.getEnd()})

@@ -110,6 +110,62 @@ func TestOpenNeedsNoSpaceAfterACommitHasFilledTheDisk(t *testing.T) {
 	require.True(t, scan.isConfirmed, "an Open with free space has not written the marker")
 }
 
+// refuseWrites models a full copy-on-write file system.
+func refuseWrites(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+// A registry node opens such logs before it ticks, and waits for space if that fails.
+func TestOpenNeedsNoSpaceOnACopyOnWriteFileSystem(t *testing.T) {
+	fileSystem := faultfs.NewCrashFS(1)
+	disk := faultfs.NewQuotaFS(fileSystem)
+	log, _ := openTestLog(t, datadirtest.Open(t, disk))
+	require.NoError(t, log.Commit(0, 1, []byte("a")))
+	disk.SetFree(0, 0)
+	require.ErrorIs(t, log.Commit(0, 1, []byte("b")), syscall.EDQUOT)
+	require.NoError(t, log.directory.Close())
+
+	directory := datadirtest.Open(t, disk)
+	fileSystem.SetHook(refuseWrites)
+	_, labels := openTestLog(t, directory)
+	require.Equal(t, "ab", labels)
+	_, labels = openTestLog(t, datadirtest.Open(t, fileSystem.LosePowerKeeping(0)))
+	require.Equal(t, "ab", labels, "after a power loss")
+}
+
+// unwritableFS applies refuseWrites while isFull. Unlike errorfs.FS, it passes the options of Open on.
+type unwritableFS struct {
+	vfs.FS
+	isFull bool
+}
+
+func (u *unwritableFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if u.isFull {
+		return errorfs.Wrap(u.FS, errorfs.InjectorFunc(refuseWrites)).OpenReadWrite(name, category, options...)
+	}
+	return u.FS.OpenReadWrite(name, category, options...)
+}
+
+func TestOpenOnAFullCopyOnWriteFileSystemTrustsNoCachedFrame(t *testing.T) {
+	cache := faultfs.NewPageCacheFS(vfs.NewMem(), fileSuffix)
+	disk := &unwritableFS{FS: cache}
+	log, _ := openTestLog(t, datadirtest.Open(t, disk))
+	require.NoError(t, log.Commit(0, 1, []byte("a")))
+	unsynced := frame{offset: pageSize, lastRound: 1, payload: []byte("b")}
+	name := log.files[0].name
+	require.NoError(t, log.directory.ModifyFile(name, func(handle vfs.File) error { return log.writeFrame(handle, name, unsynced) }))
+	cache.FailWriteback()
+	require.NoError(t, log.directory.Close())
+
+	directory := datadirtest.Open(t, disk)
+	disk.isFull = true
+	_, err := Open(directory, "log", func(Stream, []byte) error { return nil })
+	require.ErrorIs(t, err, syscall.ENOSPC)
+}
+
 func TestPruneBoundsSize(t *testing.T) {
 	directory := datadirtest.Open(t, vfs.NewMem())
 	log, _ := openTestLog(t, directory)

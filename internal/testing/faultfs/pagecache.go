@@ -152,6 +152,11 @@ func (f cachedFile) ReadAt(data []byte, offset int64) (int, error) {
 	if err == nil && count < len(data) {
 		err = syscall.EIO
 	}
+	for index, state := range f.cache.blocks {
+		if start := index*cacheBlockSize - offset; f.isDirect && state == blockCachedOnly && start >= 0 && start < int64(count) {
+			clear(data[start:min(start+cacheBlockSize, int64(count))]) // Zeros stand for the disk's earlier contents.
+		}
+	}
 	return count, err
 }
 
