@@ -19,10 +19,15 @@
 
 **Test.** The plans `dropped-keyper-connections` and `dropped-gateway-connections` of `runner.TestFixedPlansKeepThePromises`. Before the fix, two and one of their six seeds exceeded 3 s. CI runs one seed of each, which need not be such a one.
 
-## Still open
+## Raft lanes
 
-If only the Raft lanes between a majority of the gateways are dropped, rounds open after 4.2 to 4.7 s. The receiver replaces such a lane after 5 s without a byte.
-A random seed showed 7.7 s: the lane between two followers had been dropped, the leader was cut off, and a second drop followed. The plan `dropped-raft-lanes` is the expected failure.
+If only the Raft lanes between a majority of the gateways were dropped, rounds opened after 4.2 to 4.7 s. The receiver replaced such a lane after 5 s without a byte.
+A random seed showed 7.7 s: the lane between two followers had been dropped, the leader was cut off, and a second drop followed. That seed was not run again.
 
-The other lanes' check would misjudge a slow Raft lane, because it counts only the bytes since the last ping. The receiver could start a handshake after 1.5 s of silence,
-and replace the lane if that overtakes it. But a receiver whose handler blocks is silent too, so that needs runs under overload and with lossy links.
+The other lanes' check would misjudge a slow Raft lane, because it counts only the bytes since the last ping. But a ping arrives on this lane every 500 ms.
+So the receiver starts a handshake after 1 to 1.5 s of silence, and replaces the lane half a second later if that has overtaken it.
+A receiver whose handler blocks is silent too, so the silence counts only while a read waits for bytes. The 5 s remain for all other cases.
+
+**Cost.** A lane that loses the same packet three or four times in a row may now be replaced, with the peer's other lanes.
+
+**Test.** The plan `dropped-raft-lanes` failed with `late_opening`, and now passes with six seeds. `highest-loss`, `highest-latency` and the failovers pass with one each.
