@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -55,8 +56,12 @@ func (c *checker) checkOpenings() {
 			expected = round + 1
 		}
 		first := c.findOpening(round, opening.getBidsTime())
-		if earlier := c.openings[round]; first == nil && len(earlier) > 0 && !c.markedOpenings[opening] {
-			first = earlier[0]
+		// The later of two generations may differ only with a mark. The stream can deliver the earlier one last.
+		if others := c.openings[round]; first == nil && len(others) > 0 {
+			later := slices.MaxFunc([]*Opening{others[0], opening}, func(a, b *Opening) int { return cmp.Compare(a.getBidsTime(), b.getBidsTime()) })
+			if !c.markedOpenings[later] {
+				first = others[0]
+			}
 		}
 		if first == nil {
 			c.openings[round] = append(c.openings[round], opening)

@@ -18,6 +18,9 @@ func TestOpeningThatSpansARecoveryBelongsToEitherGeneration(t *testing.T) {
 	}{
 		"the bids of the lost group": {nil, func(*History, *Opening) {}},
 		"the bids of the new group":  {nil, func(h *History, held *Opening) { held.Bids, held.Root = nil, h.Openings[3].Root }},
+		"the lost group's bids after the new group's": {nil, func(h *History, _ *Opening) {
+			h.Openings = append([]Opening{h.Openings[3]}, h.Openings...)
+		}},
 		"a call that starts after the recovery": {[]string{"opening_changed"}, func(h *History, held *Opening) {
 			held.SentAt = h.Recoveries[0].StartedAt
 		}},
