@@ -92,3 +92,7 @@ Three alternating runs on 32 idle cores with AVX2, before and after [the change 
 
 The 2 s to the first share now have a second of slack. The p99 is the second worst of 100 rounds, and the worst are those 100 to 400 ms after the restart, when the keypers use 16 cores instead of 10.
 A release then needs 43 of only 44 keypers. That phase was not profiled again. Not tried: pausing the derivation of the first secret share around triggers while the network releases without that keyper.
+
+## The ten-minute scenarios
+
+**The question for borrowed machines:** do `mass-restart-10m` and `quorum-outage-10m` still hold at full size? They last ran at 4291f871, and each needs 32 idle cores for a quarter of an hour.
