@@ -92,7 +92,9 @@ Real processes, with 22% loss on each new leader's links for 120 s. The two buil
 | Before | 3.5, 7.6 s; 3.6, 8.5 s | 1 of 125; 1 of 127 | 3.1 s; 3.9 s |
 | After | 2.2, 3.1 s; 2.5, 5.6 s | 0 of 125; 0 of 125 | 0.6 s; 1.7 s |
 
-**Cost.** A voter that returns after 1.3 to 3.3 s of silence is not elected for up to 3 s, if a majority can do without it. Equal loss was not measured on real processes.
+**Cost.** A voter that returns after 1.3 to 3.3 s of silence is not elected for up to 3 s, if a majority can do without it.
+
+Five real gateways had no election in 40 s each of 5% and 10% loss on all links, also when two of them ran the fifth version. The earlier build was not run beside them.
 
 ### No quorum check under loss: not kept
 
