@@ -1,6 +1,7 @@
 package session
 
 import (
+	"crypto/rand"
 	"fmt"
 	"runtime"
 	"slices"
@@ -15,6 +16,15 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 )
+
+// BenchmarkAddUsedKeys times the indexing of 50 million client IDs when a journal opens.
+func BenchmarkAddUsedKeys(b *testing.B) {
+	prefixes := make([]byte, 50_000_000*keyPrefixSize)
+	rand.Read(prefixes)
+	for b.Loop() {
+		require.NoError(b, newIndex(DefaultRetainedBids).addUsedKeys(prefixes))
+	}
+}
 
 // BenchmarkJournalDelay appends records open-loop, and times each from its append until its sync.
 func BenchmarkJournalDelay(b *testing.B) {

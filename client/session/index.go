@@ -37,7 +37,7 @@ func newIndex(retainedCount int) *index {
 	// Numbers start at the time, so that they also ascend after the journal has been restored from a backup.
 	return &index{
 		retainedCount: retainedCount, lastNumber: uint64(max(time.Now().UnixMicro(), 0)),
-		entries: map[shortHash]*entry{}, pending: map[shortHash]*Pending{}, usedKeys: keySet{},
+		entries: map[shortHash]*entry{}, pending: map[shortHash]*Pending{},
 	}
 }
 
