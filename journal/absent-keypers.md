@@ -81,7 +81,7 @@ So the leader names the absent keypers when the DKG starts, and the registry tak
 beside the board. The entries are byte for byte those of the first version. The price is a retry if a keyper fails between the start and its
 review: in `bad-dealers`, the kill of 21 keypers hit such a DKG, and the retry started 0.6 s after the abort. Liars can fall silent one at a time,
 which gives 21 retries of up to 17 s, within the 12 minutes by which an hourly DKG starts early. Covering everyone after the second
-abort would end that, but makes a board of 268 MB at 256 keypers.
+abort would end that, but makes a board of 268 MB at 256 keypers. `schedule.TestKeypersThatFallSilentOneByOneCostOneRetry` expects the failure.
 
 A node's version is its own claim, so the choice of the board's version is a one-way switch. Otherwise one liar among 43 present keypers
 could claim the old version and get the old board.

@@ -77,4 +77,6 @@ Distant gateways now keep the usual heartbeats and timeout, which gave the last 
 - **A paused gateway costs bids that are sent 150 ms ahead, if receipts are slow.** The send margin withholds a hedge from 100 ms before the trigger, and the hedge is due after 25 ms and twice the mean latency.
 - **Two registry nodes that restart still cost 14 rounds beyond their absence.** A node may have signed up to 1.25 s ahead, and its disk may be a backup.
   Offering at most 200 ms ahead would save nine rounds, but a node could then sign twice across an upgrade from the longer window, and distant registry nodes would miss offers.
+  Signing a set at once that three other nodes have signed is unsafe: two of them may lie, and have made an anchor of another set with the earlier process and the fifth node.
+  `anchor.TestRestartedNodeCountersignsAfterFiveShortRounds` is the expected failure.
   A node is not ready while it abstains, so a restart of one node after another loses nothing.

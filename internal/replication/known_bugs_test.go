@@ -83,3 +83,18 @@ func TestReplicasOfTheCurrentFormatThatStopAtDifferentIndexesCompleteEachOther(t
 		})
 	})
 }
+
+func TestCommandsBypassALeaderWhoseLinksCarryAFiftieth(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		leader := c.waitHealthy()
+		committedCount, stopLoad := c.startFallibleLoad(c.listDesired(), 10, func(error) {})
+		defer stopLoad()
+		c.network.update(func() { c.network.slowSenders, c.network.timePerCommand = []int{leader}, 50*loadInterval })
+		<-time.After(20 * time.Second)
+		committedCount.Store(0)
+		<-time.After(1000 * loadInterval)
+		knownbug.ExpectFailure(c.t, "the followers' commands wait behind those that the leader's links carry", func(t require.TestingT) {
+			require.Greater(t, committedCount.Load(), int64(750), "the followers offer 800 commands")
+		})
+	})
+}

@@ -30,6 +30,11 @@ func countLoadCommands(payload []byte) int { return bytes.Count(payload, loadCom
 // startLoad makes proposers take turns to propose one command every loadInterval. Each has at most
 // maxPendingCount undecided, as behind an admission window. The returned function waits for the last one.
 func (c *cluster) startLoad(proposers []int, maxPendingCount int) (committedCount *atomic.Int64, stopLoad func()) {
+	return c.startFallibleLoad(proposers, maxPendingCount, func(err error) { assert.NoError(c.t, err) })
+}
+
+// startFallibleLoad is startLoad, but passes the error of each failed proposal to handleError.
+func (c *cluster) startFallibleLoad(proposers []int, maxPendingCount int, handleError func(error)) (committedCount *atomic.Int64, stopLoad func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var proposals sync.WaitGroup
 	var sequence atomic.Uint64
@@ -41,9 +46,11 @@ func (c *cluster) startLoad(proposers []int, maxPendingCount int) (committedCoun
 				slots <- struct{}{}
 				command := binary.BigEndian.AppendUint64(bytes.Clone(loadCommandPrefix), sequence.Add(1))
 				proposals.Go(func() {
-					_, err := c.getGroup(proposer).Propose(c.t.Context(), command)
-					assert.NoError(c.t, err)
-					committedCount.Add(1)
+					if _, err := c.getGroup(proposer).Propose(c.t.Context(), command); err != nil {
+						handleError(err)
+					} else {
+						committedCount.Add(1)
+					}
 					<-slots
 				})
 				<-time.After(loadInterval * time.Duration(len(proposers)))

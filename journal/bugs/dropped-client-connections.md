@@ -49,7 +49,7 @@ Over HTTP/2, Chromium sends the repetitions on the dropped connection too, and a
 Chromium 156 recovered after 20 s. From another origin, the options `cache`, `keepalive` and `priority` of `fetch` all timed out. `credentials: "include"` got an answer
 only for a request without a preflight, which the SDK's content type needs. It would also require the nodes to accept credentials from every origin.
 In Go, a submission that a proxy has lost at every gateway waits for the 10 s of an attempt.
-After a burst far above its highest rate, a Go client cannot tell a dead connection from a queue for up to 11 s.
+After a burst far above its highest rate, a Go client cannot tell a dead connection from a queue for up to 11 s. `client/known_bugs_test.go` expects both failures.
 
 ## Tests
 
