@@ -39,3 +39,10 @@ func (c *Client) StepClockForward(step time.Duration) {
 	stepped.receivedAt, stepped.clockOffset = stepped.receivedAt.Round(0).Add(-step), stepped.clockOffset+step
 	c.triggers.latest.Store(&stepped)
 }
+
+// AgeTriggerReport makes the latest report of a trigger older by age.
+func (c *Client) AgeTriggerReport(age time.Duration) {
+	aged := *c.triggers.latest.Load()
+	aged.receivedAt = aged.receivedAt.Add(-age)
+	c.triggers.latest.Store(&aged)
+}

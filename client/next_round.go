@@ -52,7 +52,7 @@ func (t *cutoffTracker) dropObservation(sentAt time.Time) {
 // and it rarely asks a gateway. A fault can still make the bid too late. Do not then seal its payload for a
 // later round without thought, because the first ciphertext becomes readable with its own round.
 func (c *Client) FindNextRound(ctx context.Context, delay time.Duration) (network.Round, error) {
-	for {
+	for isRepeated := false; ; isRepeated = true {
 		o, err := c.fetchCutoffObservation(ctx)
 		if err != nil {
 			return 0, err
@@ -60,10 +60,11 @@ func (c *Client) FindNextRound(ctx context.Context, delay time.Duration) (networ
 		trigger := c.triggers.latest.Load()
 		latency := cmp.Or(c.latency.estimateHighLatency(), o.firstLatency)
 		storedAt := o.networkTime.Add(time.Since(o.receivedAt) + delay + latency + nextRoundSlack)
-		lastMissed := max(c.genesis.GetDueRound(storedAt.Add(max(o.cutoffMargin, c.triggers.sendMargin))),
-			o.CutoffRound, o.FirstScheduledRound-1, c.triggers.getLastDueRound(c.genesis))
-		// getLastDueRound takes a forward step of the wall clock for a suspension, and a session never returns to an earlier round.
-		if trigger.isCurrent() {
+		lastMissed := max(c.genesis.GetDueRound(storedAt.Add(max(o.cutoffMargin, c.triggers.sendMargin))), o.CutoffRound, o.FirstScheduledRound-1)
+		// getLastDueRound takes a forward step of the wall clock for a suspension, and forgets a small lead. A session never returns to an earlier round.
+		lastDue := c.triggers.getLastDueRound(c.genesis)
+		hasForgottenLead := lastDue > lastMissed && time.Since(trigger.receivedAt) > smallLeadLifetime
+		if lastMissed = max(lastMissed, lastDue); trigger.isCurrent() && (isRepeated || !hasForgottenLead) {
 			return lastMissed + 1, c.genesis.CheckRound(lastMissed + 1)
 		}
 		c.cutoffs.latest.CompareAndSwap(o, nil)

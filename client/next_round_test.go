@@ -42,3 +42,16 @@ func TestNextRoundDoesNotFollowTheCorrectionOfASlowClock(t *testing.T) {
 	m.client.StepClockForward(24 * time.Hour)
 	require.Less(t, check(m.client.FindNextRound(ctx, 0)), before+network.Round(time.Hour/m.Genesis.GetPeriod()))
 }
+
+func TestNextRoundDoesNotFollowASlightlyFastClock(t *testing.T) {
+	t.Parallel()
+	const lead = 2500 * time.Millisecond
+	ctx := devnettest.NewContext(t)
+	m := startMarginNetwork(t, -lead, func(status *tuvalov1.NodeStatus) {
+		status.CutoffRound, status.CutoffMarginMs = status.GetTriggeredRound(), 10
+	})
+	check(m.client.FindNextRound(ctx, 0))
+	m.client.AgeTriggerReport(3 * time.Second)
+	next := check(m.client.FindNextRound(ctx, 0))
+	require.LessOrEqual(t, next, m.Genesis.GetDueRound(time.Now()), "by the nodes' time, the local clock's due round is still open")
+}

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"testing"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -30,7 +30,7 @@ func TestOnlyAMajorityWithoutTheSessionLookupMeansThatTheMarketLacksIt(t *testin
 				if slices.ContainsFunc(m.Genesis.Roster.Gateways[:earlierCount], func(gateway network.Member) bool {
 					return check(url.Parse(gateway.URL)).Host == request.Host
 				}) {
-					answerCode(connect.CodeUnimplemented)(writer, request)
+					proxyerror.MarkResponses(http.NotFoundHandler()).ServeHTTP(writer, request)
 				} else {
 					writer.Header().Set("Content-Type", "application/proto")
 					_, _ = writer.Write(check(proto.Marshal(&tuvalov1.LookupSessionResponse{LastNumber: 7})))

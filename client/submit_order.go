@@ -87,7 +87,10 @@ func (s *Sequence) lookUpSession(ctx context.Context, trader ed25519.PrivateKey,
 	}
 	progress, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (SequenceProgress, error) {
 		response, err := gateway.sessions.LookupSession(ctx, connect.NewRequest(request))
-		if err != nil {
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			// A gateway without the service answers with a plain 404, which would count as an outage.
+			return SequenceProgress{}, connect.NewWireError(connect.CodeUnimplemented, err)
+		} else if err != nil {
 			return SequenceProgress{}, err
 		}
 		return SequenceProgress{response.Msg.GetLastNumber(), response.Msg.GetHasRelatedSession()}, nil

@@ -104,6 +104,24 @@ The protocol simulation remains too. Its liars, and its checks of shares, erasur
 **The question for borrowed machines:** which failures appear at a rate of one in several hundred seeds? 3,000 seeds cost about 25 core-hours. The development machine's idle cycles ran 600 in half an hour, and slowed
 every other test beside them. The seeds are independent, so 64 borrowed cores answer it in 25 minutes.
 
+| Commit | Seeds | Failed |
+|---|---|---|
+| ee7805b7, with the earlier checks | About 600, on the development machine | 160, 190, 392, 467 and 595 |
+| 45df69ae | 1000 to 1999 | 28: [the eleven below](#the-seeds-that-reported-a-loss-or-a-wrong-answer), and late or undecided rounds |
+| 68447daf | 2000 to 3999, in 12 minutes on 112 cores | The 20 of the next table |
+
+| Seeds at 68447daf | Report | What is known |
+|---|---|---|
+| 2142 | `no_progress` | [A restore during the first auction record](bugs/first-auction-record-after-a-restore.md). Fixed |
+| 2140 | `opening_changed` | The checker's error. The stream delivered the lost generation's bids after a separate opening had the new one's, and it took the order of delivery for that of the generations. Corrected |
+| 2818 | `early_expiry` | A lookup came 0.3 s after an automatic recovery, which a second restore then undid. The harness had not recorded that recovery. Not corrected |
+| 2120, 3821 | No start, no recovery | The only replica that had not been wiped was damaged. In 3821 the node names the operator's step, which the simulated operator does not take |
+| 2204, 3067, 3957 | `lost_anchor` | Not replayed. They look like [a lost final status](bugs/final-anchor-status-was-lost.md) |
+| 2060, 2070, 2666, 2791, 3000, 3152, 3432, 3608 | `undecided_round` | Six fail at cc6412c9 too. The five that were read restore or restart a registry majority near the round. No single cause was established |
+| 2490, 3677, 3680, 3968 | `late_opening`, by 0.2 to 1.1 s | Not diagnosed. Two fail at cc6412c9 too |
+
+No seed showed an early key, or a bid that was lost without a mark. A seed keeps its plan at another commit, but not its timing, so a pass there proves no fix.
+
 ### The seeds that reported a loss or a wrong answer
 
 Eleven of the seeds 1000 to 1999 at commit 45df69ae reported a lost bid, a wrong answer or a wrong mark, or crashed. None had lost a bid without a mark.

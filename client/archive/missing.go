@@ -51,8 +51,11 @@ func (a *Archive) findRoundsOfFiles(ctx context.Context, firstSequence, lastSequ
 			rounds.First = before.LastRound + 1
 		}
 	}
-	if after, err := a.openFileOnce(ctx, lastSequence+1); err == nil {
-		rounds.End = after.FirstRound
+	// Rounds that reached the archive's end would never expire.
+	for sequence := lastSequence + 1; sequence < min(a.fileCount, lastSequence+maxFailedProbeCount); sequence++ {
+		if after, err := a.openFileOnce(ctx, sequence); err == nil {
+			return Range{rounds.First, after.FirstRound}
+		}
 	}
 	return rounds
 }

@@ -131,3 +131,17 @@ func TestDamagedFilesAreFoundWhileTheirRoundsAreRetained(t *testing.T) {
 	require.Empty(t, findRuns(startRound+42))
 	require.NotContains(t, f.store.readNames, formatFileName(1))
 }
+
+func TestRoundsOfAMissingFileEndAtTheNextReadableOne(t *testing.T) {
+	f := newFixture(t, false)
+	f.options.fanOut = maxFanOut
+	var entries []*entry
+	for index := range network.Round(6) {
+		entries = append(entries, f.exportEntry(startRound+index))
+	}
+	f.writeUnequalFiles(f.store, entries, slices.Repeat([]int{1}, len(entries))...)
+	delete(f.store.objects, formatFileName(1))
+	f.store.objects[formatFileName(2)] = nil
+	missing := requireValue(requireValue(f.openArchive(f.store)).FindMissingFiles(t.Context(), startRound+4))
+	require.Equal(t, []MissingFiles{{FirstSequence: 1, LastSequence: 1, Rounds: Range{startRound + 1, startRound + 3}}}, missing)
+}
