@@ -356,6 +356,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A fast clock caused false warnings of overdue rounds](bugs/false-overdue-warnings.md)
 - [Refusals named a false cause](bugs/false-refusal-causes.md)
 - [A fast local clock selected the wrong round and ended waits early](bugs/fast-client-clock.md)
+- [A clock that was always a little fast moved `next`](bugs/fast-clock-moved-the-next-round.md)
 - [A restarted gateway's fast clock made clients withhold timely bids](bugs/fast-gateway-clock-withholds-bids.md)
 - [Nodes learned a roster 3.4 s late if its first announcer lost power](bugs/fetch-from-the-first-announcer.md)
 - [A final anchor status can revert to undecided without a mark](bugs/final-anchor-status-was-lost.md)
@@ -433,6 +434,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [3% packet loss between regions replaced a healthy leader](bugs/low-loss-between-regions.md)
 - [Threads of low priority paused their whole node](bugs/low-priority-threads-paused-their-node.md)
 - [A malformed `auction create` made the network's first long-term key](bugs/malformed-auction-made-the-first-key.md)
+- [Many sessions made a round close late](bugs/many-sessions-delayed-a-close.md)
 - [An auction that had lost its best bid opened with status 0](bugs/marked-auction-opened-with-status-0.md)
 - [A market whose disk reserve was used up waited for good](bugs/market-without-disk-reserve.md)
 - [A recovery after a simultaneous restart of the registry marked every scheduled round](bugs/marks-after-a-registry-restart.md)
@@ -485,6 +487,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A bid that was refused as too late was stored after a recovery](bugs/recovery-reopens-closed-rounds.md)
 - [A recovery of the registry returned before it had the boards](bugs/recovery-returns-before-the-boards.md)
 - [A recovery dropped every bid although a replaced voter held them](bugs/recovery-without-a-replaced-voter.md)
+- [A missing file beside a damaged one stopped all expiry](bugs/refill-held-expired-rounds.md)
 - [Bids were refused after an outage, and a key change was missing](bugs/refusals-beside-a-backlog.md)
 - [Refused credentials were missing from the log](bugs/refusals-missing-from-the-log.md)
 - [A refused bid was in its round after a recovery from a deposed leader](bugs/refused-bid-returns-from-a-deposed-leader.md)
@@ -552,6 +555,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A second restore revived revoked traders](bugs/second-restore-revived-revoked-traders.md)
 - [Liars stretched a ten-minute backlog beyond 3 s](bugs/selective-liars.md)
 - [A round got a late opening time from the clock query of the round before](bugs/serial-clock-queries.md)
+- [A journaled stream could not bid at gateways of the fifth version](bugs/session-lookup-at-earlier-gateways.md)
 - [A session's bids were out of order after a recovery](bugs/session-order-after-a-recovery.md)
 - [One reader's short deadline delayed everyone's auction bids](bugs/short-deadline-failed-a-shared-query.md)
 - [Uploads to silent gateways kept the Go SDK's other dead connections open](bugs/silent-gateways-keep-dead-connections-open.md)
@@ -560,6 +564,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A slow or partly dead DNS kept restarted nodes out](bugs/slow-dns-keeps-nodes-out.md)
 - [A keyper that had missed a DKG was slow to its first share](bugs/slow-first-share-after-a-missed-dkg.md)
 - [Slow disks at the keypers stopped all openings](bugs/slow-keyper-disks-stopped-openings.md)
+- [A gateway voted only after it had fetched every open round](bugs/snapshot-waited-for-open-rounds.md)
 - [Clients refused an auction's bids from a stale state](bugs/stale-auction-state-refused-bids.md)
 - [A stale gateway hid the mark of an auction](bugs/stale-gateway-hid-an-auctions-mark.md)
 - [Stale nodes made a client deny a market or a scheduled round](bugs/stale-nodes-denied-markets-and-rounds.md)
@@ -584,6 +589,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The runbook's replacement put a named market's new gateway into the default market](bugs/successor-in-the-wrong-market.md)
 - [A recovery set a survivor's files aside before it had new ones](bugs/survivor-set-aside-early.md)
 - [Tests failed because 32 packages ran at once](bugs/tests-starved-by-parallel-packages.md)
+- [Two tests assumed an order that nothing promises](bugs/tests-that-assumed-an-order.md)
 - [Tests that had been loosened](bugs/tests-that-had-been-loosened.md)
 - [A stream refused timely lines because of other lines](bugs/timely-lines-were-refused.md)
 - [Gateways that were replaced at their addresses refused the exchange's token](bugs/token-refused-by-successors.md)
@@ -610,6 +616,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [One uncopied change of the traders makes a restore drop the earlier enrolments](bugs/uncopied-change-drops-earlier-enrolments.md)
 - [The released rounds of an unfinished batch had no proofs](bugs/unfinished-batch-had-no-proofs.md)
 - [An unknown drand chain hash read the whole schedule](bugs/unknown-drand-chain.md)
+- [Three more kinds of bid entered the log without paying](bugs/unpaid-log-entries.md)
 - [An unreadable archive file failed the queries of other rounds](bugs/unreadable-archive-file-failed-other-ranges.md)
 - [One unreadable bid failed the ID lookup of its whole batch](bugs/unreadable-bid-fails-its-batch.md)
 - [An anchor could disappear in a crash of every node](bugs/unsaved-countersignatures.md)
