@@ -315,6 +315,27 @@ func TestEachPartOfTheCheckStopsAForgeryThatPassesTheOther(t *testing.T) {
 	})
 }
 
+// The verdict fails if one test does, but its bound needs all. The two errors cancel
+// in the tests of the signs, and every digit of their weights differs by 2.
+func TestEveryDigitHasItsOwnMembershipTest(t *testing.T) {
+	f, small := newFixture(2), newElementOfOrder(big.NewInt(smallestOrder))
+	f.values[0].Mul(&f.values[0], small)
+	f.values[1].Div(&f.values[1], small)
+	forEachArithmetic(func(name string) {
+		for _, valueCount := range valueCounts {
+			check := newCheck(valueCount)
+			terms, lowestBits := check.AddPoints(f.points), uint64(0)
+			for _, d := range check.digits {
+				lowestBits |= 1 << d.offset
+			}
+			binary.LittleEndian.PutUint64(terms[0].weights[:], ^uint64(0))
+			binary.LittleEndian.PutUint64(terms[1].weights[:], ^lowestBits)
+			f.addValues(check, terms, pairing.CompressValues(nil, f.values))
+			require.Len(t, f.listFailedTests(check), len(check.digits), "%s with %d values", name, valueCount)
+		}
+	})
+}
+
 // An error of order 4513 vanishes under the digit 4513, which a digit of 13 bits can be.
 func TestTheSignOfAWideDigitHasItsOwnTest(t *testing.T) {
 	f := newFixture(1)
