@@ -31,6 +31,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client/session"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -109,6 +110,7 @@ func TestSession(t *testing.T) {
 		{"MakesNoSecondBidAfterARestoreOrADeletion", 1000, testOutdatedJournal},
 		{"NoticesADeletionAtEveryPathOfItsJournal", 1000, testJournalPaths},
 		{"NoticesTheDeletionOfAnEarlierReleasesJournal", 1000, testDeletionOfEarlierJournal},
+		{"NoticesTheRestoreOfAnEarlierReleasesJournal", 1000, testRestoreOfEarlierJournal},
 		{"NoticesADeletionAfterOnlyRepeatedBids", 1000, testDeletionAfterOnlyRepeatedBids},
 		{"GivesEachBidItsOwnTimeout", 1000, testOwnTimeouts},
 		{"FollowsARaisedCutoffMargin", 1000, testRaisedMargin},
@@ -263,6 +265,20 @@ func testDeletionOfEarlierJournal(t *testing.T, r *trader) {
 	require.NoError(t, r.submitInNewSession("first"))
 	require.NoError(t, os.RemoveAll(r.journalDirectory))
 	require.ErrorIs(t, r.submitInNewSession("first"), session.ErrJournalFailed)
+}
+
+func testRestoreOfEarlierJournal(t *testing.T, r *trader) {
+	earlier, backup := r.openSession(r.Client), t.TempDir()
+	earlier.SaveEarlierManifest(t, 0x1234_5678_9abc_def0)
+	require.NoError(t, errors.Join(earlier.Close(), os.CopyFS(backup, os.DirFS(r.journalDirectory))))
+	require.NoError(t, r.submitInNewSession("first"))
+	require.NoError(t, errors.Join(os.RemoveAll(r.journalDirectory), os.CopyFS(r.journalDirectory, os.DirFS(backup))))
+	_ = r.submitInNewSession("first") // Only the stored bids matter.
+	storedIDs := r.listBidIDs()
+	knownbug.ExpectFailure(t, "a client ID makes a second bid after the restore of a journal from before the upgrade", func(t require.TestingT) {
+		require.Len(t, storedIDs, 1)
+	})
+	require.Len(t, storedIDs, 2)
 }
 
 // A repeated line stores no bid that could name the new path.
