@@ -9,7 +9,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
-// These bounds define "connected" in docs/promises.md. They apply to each direction between two hosts.
+// These bounds define "connected" in docs/design/testing.md. They apply to each direction between two hosts.
 const (
 	maxConnectedLatency  = 150 * time.Millisecond
 	maxConnectedLossRate = 0.05

@@ -5,8 +5,11 @@ import (
 	"time"
 )
 
-// maxTimelySyncDelay is the bound in docs/promises.md for what cannot happen without a sync: a commit, a confirmation or a start.
+// maxTimelySyncDelay is the bound in docs/design/testing.md for what cannot happen without a sync: a commit or a confirmation.
 const maxTimelySyncDelay = 250 * time.Millisecond
+
+// maxStartSyncDelay is the bound for a start, which takes many syncs in a row.
+const maxStartSyncDelay = maxHealthySyncDelay + 30*time.Millisecond
 
 func (m *machine) hasTimelyDisk() bool { return m.slowDiskCount == 0 }
 

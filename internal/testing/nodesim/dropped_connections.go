@@ -25,20 +25,22 @@ func (s *simulation) dropConnections(current *step) {
 // Otherwise a series of drops, none of which a node can notice at once, would use up any deadline.
 func (s *simulation) dropShareOfConnections(current *step, share float64, hosts ...*simnet.Host) (count int) {
 	s.hadFault = true
-	registry, keypers := s.cluster.registry.listMembers(), s.cluster.keypers.listMembers()
 	for _, host := range hosts {
 		count += host.DropConnections(func(peer *simnet.Host, _ bool) bool {
 			isDropped := current.random.Float64() < share
 			if isDropped {
 				s.delayRoute(route{host, peer}, time.Now().Add(time.Microsecond))
-			}
-			if isDropped && (registry.containsHost(host) || registry.containsHost(peer)) {
-				for _, keyper := range keypers.filter(func(keyper *machine) bool { return keyper.host == host || keyper.host == peer }) {
-					keyper.lacksClocksUntil = time.Now().Add(clockReconnectDuration)
-				}
+				s.droppedAt[route{host, peer}], s.droppedAt[route{peer, host}] = time.Now(), time.Now()
 			}
 			return isDropped
 		})
 	}
 	return count
+}
+
+// excludeSilentClocks returns candidates without the registry nodes whose dropped connection keyper may not have replaced yet.
+func (s *simulation) excludeSilentClocks(keyper *machine, candidates machines) machines {
+	return candidates.filter(func(member *machine) bool {
+		return member.group != s.cluster.registry || time.Since(s.droppedAt[route{keyper.host, member.host}]) >= clockReconnectDuration
+	})
 }

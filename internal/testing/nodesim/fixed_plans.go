@@ -47,6 +47,9 @@ var fixedPlans = map[string]func(*simulation, *step){
 	"dropped-registry-connections": func(s *simulation, current *step) {
 		s.dropShareOfConnections(current, 1, s.cluster.registry.listMembers().listHosts()...)
 	},
+	"dropped-connections-of-one-clock": func(s *simulation, current *step) {
+		s.dropShareOfConnections(current, 1, drawElement(current.random, s.cluster.registry.listMembers()...).host)
+	},
 	"dropped-raft-lanes": (*simulation).dropRaftLanes,
 	lostDecisionPlan:     (*simulation).restoreBeforeDecision,
 	"slowest-timely-disks": func(s *simulation, current *step) {

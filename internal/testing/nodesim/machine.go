@@ -56,9 +56,8 @@ type machine struct {
 	// slowDiskCount counts the faults that take the syncs beyond maxTimelySyncDelay.
 	slowDiskCount int
 	// absences lists when a keyper could not attest, or attested what it has lost since.
-	absences         []checker.Outage
-	lacksClocksUntil time.Time
-	damagedSegments  []string
+	absences        []checker.Outage
+	damagedSegments []string
 	// lie is nil while a keyper answers correctly.
 	lie *lie
 	// readFaultCount counts the faults that have made blocks unreadable.
@@ -100,9 +99,9 @@ func (m *machine) hasData() bool   { return !m.hasLostData }
 func (m *machine) isRunning() bool { return m.process != nil && !m.process.isPaused }
 func (m *machine) isLeader() bool  { return m.getStatus().GetRaftState() == "leader" }
 
-// isUsable reports whether the node counts as up in the promises. A start counts at once, unless a fault slows its syncs.
+// isUsable reports whether the node counts as up in the promises. A start counts at once, unless its syncs exceed maxStartSyncDelay.
 func (m *machine) isUsable() bool {
-	return m.isRunning() && m.impairmentCount == 0 && m.hasData() && (m.process.isSetUp || m.syncDelay <= maxHealthySyncDelay)
+	return m.isRunning() && m.impairmentCount == 0 && m.hasData() && (m.process.isSetUp || m.syncDelay <= maxStartSyncDelay)
 }
 
 // getStatus returns nil if the node does not answer.

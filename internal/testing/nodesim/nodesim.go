@@ -49,6 +49,8 @@ type simulation struct {
 	// delayedUntil has the routes that carry a late segment.
 	delayedUntil map[route]time.Time
 	routeDelayed chan struct{}
+	// droppedAt has the time at which each route last lost a connection.
+	droppedAt map[route]time.Time
 	// hadFault is set once any fault has started.
 	hadFault bool
 	// trace covers every transmission, every event and the clients' history.
@@ -70,7 +72,7 @@ type simulation struct {
 // and writes the nodes' keys to the working directory.
 func Run(options Options) (violationCount int, err error) {
 	time.Sleep(time.Until(startTime))
-	s := &simulation{Options: options, plan: drawPlan(options.Seed), trace: sha256.New()}
+	s := &simulation{Options: options, plan: drawPlan(options.Seed), trace: sha256.New(), droppedAt: map[route]time.Time{}}
 	runFaults := s.runSteps
 	if fixedPlans[options.Plan] != nil {
 		s.plan, runFaults = newFixedPlan(options.Plan, options.Seed), s.runFixedPlan

@@ -34,9 +34,10 @@ func (s *simulation) updateOutages() {
 	lacksLeader := time.Now().Before(s.healsAt) && !slices.ContainsFunc(selectLeader(registry), func(leader *machine) bool {
 		return leader.isUsable() && s.hasConnectedQuorums(leader.host, usable, registry)
 	})
-	lacksSchedule := lacksLeader || !s.hasConnectedQuorums(clients, writable, witnesses, registry)
+	// The schedule reaches an epoch ahead, so an election prolongs an outage of it, but starts none before its last round.
+	isExhausted, lackedSchedule := s.isScheduleExhausted(), len(log.schedule) > 0 && log.schedule[len(log.schedule)-1].End == 0
+	lacksSchedule := lacksLeader && (isExhausted || lackedSchedule) || !s.hasConnectedQuorums(clients, writable, witnesses, registry)
 	log.schedule = scenario.UpdateOutages(log.schedule, lacksSchedule, checker.Outage{Start: now})
-	isExhausted := s.isScheduleExhausted()
 	isOutage := !s.hasConnectedQuorums(clients, usable, keypers, registry) || (lacksSchedule && isExhausted)
 	log.network = update("outage of the releases", log.network, isOutage, checker.Outage{
 		Start: now, BelowThreshold: keypers.countQuorums((*machine).isRunning) == 0, WithoutRegistry: registry.countQuorums((*machine).isRunning) == 0,
@@ -47,7 +48,7 @@ func (s *simulation) updateOutages() {
 	})
 	log.registryAbsences = scenario.UpdateOutages(log.registryAbsences, isRegistryIncomplete, checker.Outage{Start: now})
 	for _, keyper := range keypers.listMembers() {
-		isAbsent := !keyper.isUsable() || time.Now().Before(keyper.lacksClocksUntil) || !s.hasConnectedQuorums(keyper.host, usable, keypers, registry)
+		isAbsent := !keyper.isUsable() || !s.hasConnectedQuorums(keyper.host, s.excludeSilentClocks(keyper, usable), keypers, registry)
 		keyper.absences = scenario.UpdateOutages(keyper.absences, isAbsent, checker.Outage{Start: now})
 	}
 	hasFullDisk := func(member *machine) bool { return member.hasFullDisk }
