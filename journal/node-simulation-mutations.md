@@ -136,7 +136,7 @@ Of 1,000 seeds at 45df69ae, 28 failed. The table also has four failures of the o
 | [A failed empty flush](bugs/empty-flush-repeated-at-once.md) | At ee7805b7, 467 | Fixed |
 | [Every copy of a round's decision is lost](bugs/final-anchor-status-was-lost.md) | 1039, 1650, 1831, 1853; at ee7805b7, 190 | Open, and not excused |
 | The gateways' leader sends 4,000 bytes/s for 2 s, and is not replaced: 3.02 s | 1949 | Open, without a fixed plan |
-| Keypers reach no clock over dropped connections, so `opened_at` is up to 1.9 s late | 1143, 1294, 1379, 1662, 1843, 1869 | Promise 6 allows it. They now count as absent for 2.5 s, for that rule alone |
+| Keypers reach no clock over dropped connections, so `opened_at` is up to 1.9 s late | 1143, 1294, 1379, 1662, 1843, 1869 | Promise 6 allows it. They now count as absent for 2.5 s, for that rule alone, if [no majority of the clocks is left](review-of-changed-checks.md#made-strict-again) |
 | An auction's proof waits while the gateways are cut off from the keypers | 1883 | Only the plaintext has a promised deadline. The cut now suspends the proof's |
 | The new separate opening named a node, which the checker took for a surviving gateway | 1118, 1509, 1668, 1770 | Our mistake, corrected |
 | A further loss overwrote the start of an automatic recovery | 1467 | The simulation's mistake, corrected |
