@@ -27,6 +27,8 @@ The tester's scripts, with all processes on four cores of a loaded machine, one 
 | Slowest opening beside the round of 1.4 GiB | 3.8 s | Under 0.1 s |
 | Wiped gateway with 80,000 open rounds: ready after, and its CPU time | 21.1 s, 39 s | 6.6 s, 5 s |
 
+In a variant, the gateway crashed while the round was filling, and returned only after a second one had crashed. A round opened 1.2 s after its start. The large round, of 940 MiB, later opened whole and anchored.
+
 **Cost.** A returned voter can lack an open round for as long as its backfill takes, and fetches it when a call needs it. If it leads at that round's close, the anchor may be late.
 A restored voter that keeps its Raft ID regains its lost copies after its vote and not before. It counts as backfilling in either case.
 Before data format 6, a voter whose last entries are of an earlier term than the snapshot still fetches first.
@@ -34,3 +36,5 @@ Before data format 6, a voter whose last entries are of an earlier term than the
 **Tests.** `replication.TestLaggingVoterTakesASnapshotWithoutFetchingAndKeepsTheBidsOfItsLog` fails with the old rule, and also without the commit of the log's entries.
 `repair.TestSnapshotPrefetchesSmallOpenRoundsInBatches` was the expected failure.
 `replication.TestHistoryUnderRandomFaults` asserted the old rule for every receiver. For a lagging voter it now searches all voters' segments and Raft logs, and requires each acknowledged bid at a majority.
+
+Seed 2 of `replication.TestHistoryWithReplacementsDuringASlowBackfill`, which CI does not run, fails at times with and without this change. In the run that I read, two holders of a bid had restarted empty and the third copy was damaged, which exceeds the fault model.
