@@ -138,3 +138,4 @@ Eleven Go names of a511500d are gone.
 | `TestSession/StoresEachLineOnceAndInOrderThroughKills` accepts `rate_limited` and `overtaken` | Accepts more, within promise 4, and only after a gateway's metric shows an overload. The stored bids must equal the receipts |
 | `TestLaterRoundsShareAByteBudget`, `FuzzMergeRequest` | They follow a larger budget and a second list of ranges |
 | Three TypeScript tests say "limit" instead of "known bug" | The same assertions. The README of a511500d had that limit |
+| `TestHistoryUnderRandomFaults`, for a voter that has fallen behind | It no longer demands that this voter holds the open rounds, [which the fix gave up](bugs/snapshot-waited-for-open-rounds.md). It demands each acknowledged bid at a majority, which is what that rule served. Other receivers are checked as before |
