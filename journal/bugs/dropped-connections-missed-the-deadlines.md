@@ -29,5 +29,6 @@ So the receiver starts a handshake after 1 to 1.5 s of silence, and replaces the
 A receiver whose handler blocks is silent too, so the silence counts only while a read waits for bytes. The 5 s remain for all other cases.
 
 **Cost.** A lane that loses the same packet three or four times in a row may now be replaced, with the peer's other lanes.
+Two runs each of `slow-links` and `slow-links-saturated`, on four overloaded cores, replaced no lane and had no election.
 
 **Test.** The plan `dropped-raft-lanes` failed with `late_opening`, and now passes with six seeds. `highest-loss`, `highest-latency` and the failovers pass with one each.

@@ -25,6 +25,6 @@ The last column is one run of each on real processes, with the leader at 36 KB/s
 | The relayed commands' drain time follows the latency of the leader's, up to 1.5 s | Over 750 | Over 750 | 410 | 32% |
 
 None came near the followers' 80%, and none was kept. The first two can starve the leader's own intake when all links are slow or lossy, and the third lets a close wait longer.
-Those costs were not measured. The first is the one to try on the slow-link scenarios.
+The first ran `slow-links` and `slow-links-saturated` on four busy cores, which said nothing about that cost: most bids were too late without it too. Repeat that on a whole machine.
 
 **Tests.** `replication.TestCommandsBypassASlowLeader`, and the expected failure `TestCommandsBypassALeaderWhoseLinksCarryAFiftieth`
