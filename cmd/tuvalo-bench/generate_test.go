@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -24,8 +23,7 @@ load = [{ bids_per_second = 100, spread = "2s" }, { market = "close", bids_per_s
 `
 
 func TestGeneratorsShareOneScenarioAndOneReport(t *testing.T) {
-	// At the devnet tests' period of 200 ms, the 13 nodes alone nearly fill two cores.
-	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{Markets: []string{"close"}, Period: 500 * time.Millisecond})
+	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{Markets: []string{"close"}})
 	path := filepath.Join(t.TempDir(), "shared.toml")
 	require.NoError(t, os.WriteFile(path, []byte(sharedScenario), 0o600))
 	file, err := scenario.LoadFile(path)
