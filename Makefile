@@ -214,8 +214,10 @@ PREVIOUS := $(TOOLS)/version-a511500d
 test-upgrade:
 	$(MAKE) -j $(DEADLINE_JOB_COUNT) test-upgrade-networks test-upgrade-damage
 
+# Two of these tests hold a network to the 3 s deadlines, which it misses on one core.
 test-upgrade-networks: build $(addsuffix /bin/tuvalo,$(FIRST) $(SECOND) $(THIRD) $(FOURTH) $(PREVIOUS)) $(PREVIOUS)/sdk/dist/index.js
-	go test ./internal/testing/upgradetest -count 1 -first-directory $(FIRST)/bin -second-directory $(SECOND)/bin \
+	go test ./internal/testing/upgradetest -count 1 -timeout $(PACKAGE_TIMEOUT) -parallel $(DEADLINE_JOB_COUNT) \
+		-first-directory $(FIRST)/bin -second-directory $(SECOND)/bin \
 		-third-directory $(THIRD)/bin -fourth-directory $(FOURTH)/bin -previous-directory $(PREVIOUS)/bin -previous-sdk $(PREVIOUS)/sdk/dist/index.js \
 		-current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
 

@@ -59,3 +59,24 @@ A pause of the process for 1.2 s withdrew both in 6 of 8 trials, because the pee
 
 On two cores, `TestRecoveryFetchesAllRevocationsOverASlowLink` had made 80,000 of its 100,000 revocations at its timeout, beside another devnet and another package.
 Alone there it takes 16 s. It and its sibling no longer run in parallel with other tests.
+
+## The upgrade tests, and a repetition of the others
+
+`TestRollingUpgrade` and the tests named `TestLateEnrolment…` had failed on an overloaded machine. Those logs were not kept, so a model starved the tests itself.
+
+| Test | Condition | Result |
+|---|---|---|
+| `TestRollingUpgrade` | Two cores | 2 of 2 passed |
+| | One core | Failed with 99 violations. Releases took up to 5.2 s, and rounds were overdue before the first node was upgraded |
+| `TestLateEnrolment…`, two at once | Two cores | 8 of 8 passed |
+| | 0.6 cores, with pauses | No test finished in 98 s. The releases of two networks took 60% of the CPU time, and the gateways kept losing their leader |
+| `TestGroupWithFullDisksRestartsAndRecoversByExpiry` | Five copies on four cores | 5 of 5 passed, and none repeated its set-up |
+| | Nine copies | None finished in 70 s. Five repeated their set-up after a bid was shed or late, so that repetition stays |
+| `TestFlippedBitsOnEveryReplica` without its retry of shed bids | Beside gateway tests, on two or four cores | 10 of 10 passed. The retry stays, because the tests of earlier versions share it and were not tried without it |
+| `TestGeneratorsShareOneScenarioAndOneReport` at 200 ms | Two cores | 24 of 24 passed, so it has that period again |
+| `TestHistoryUnderRandomFaults` | 150 seeds | All passed |
+
+**Wrong guess.** The 40 callers of one enrolment test repeat a refused call every 10 ms, which looked like the load that kept the gateways unavailable. With a backoff it stalled in the same way.
+
+**Fix.** `make test-upgrade` started about 20 networks at once, beside seven with damaged data, which is little more than a core for each on 32 cores. It now runs one of the former for every four cores,
+like the other tests with deadlines. A network with ten rounds a second still never catches up on a third of a core.
