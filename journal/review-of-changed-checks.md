@@ -139,3 +139,4 @@ Eleven Go names of a511500d are gone.
 | `TestLaterRoundsShareAByteBudget`, `FuzzMergeRequest` | They follow a larger budget and a second list of ranges |
 | Three TypeScript tests say "limit" instead of "known bug" | The same assertions. The README of a511500d had that limit |
 | `TestHistoryUnderRandomFaults`, for a voter that has fallen behind | It no longer demands that this voter holds the open rounds, [which the fix gave up](bugs/snapshot-waited-for-open-rounds.md). It demands each acknowledged bid at a majority, which is what that rule served. Other receivers are checked as before |
+| `changeRoster` of the registry's tests | As strict. Every approval must still be accepted, and goes to a listed node only once its first has left the group |
