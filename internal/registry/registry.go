@@ -147,7 +147,7 @@ func Setup(runtime *node.Runtime) error {
 		Host: runtime.GetHost(), Key: runtime.Keys.Identity, Auctions: s.auctions, Follower: source, Group: s.group,
 		Caller: relay, Keypers: quorum.NewRelayedClient(runtime, source, relay),
 		ReadClock: s.clock.readTimeAndRound, ListSharings: s.listSharings, RequestKey: s.requestLongTermKey, IsRevoked: generations.IsCredentialRevoked,
-		RecordsErasures: s.recordsErasures, CheckPeersUpgraded: func() error { return s.checkPeersUpgraded(network.Roles...) },
+		RecordsErasures: s.canDraftErasure, CheckPeersUpgraded: func() error { return s.checkPeersUpgraded(network.Roles...) },
 	})
 	source.SetSource(s)
 	s.publishSchedule()

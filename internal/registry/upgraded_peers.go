@@ -34,6 +34,21 @@ func (p *peerLevels) getLevel(peer network.Identity) int {
 	return level
 }
 
+// areUpgraded reports whether each of members, other than self, had erasureWireLevel in its last connection.
+func (p *peerLevels) areUpgraded(members []network.Member, self network.Identity) bool {
+	return !slices.ContainsFunc(members, func(member network.Member) bool {
+		return member.Identity != self && p.getLevel(member.Identity) < erasureWireLevel
+	})
+}
+
+// canFollowErasure reports whether every committee that the log or a lock after released needs can follow an erasure.
+// A replaced committee votes until its handover ends, and no other record can take the index of one that it cannot parse.
+func (p *peerLevels) canFollowErasure(state *auction.State, released auction.LockNumber) bool {
+	return state.HasErasure() || !slices.ContainsFunc(state.GetSharings(released).ListCommittees(), func(committee *network.Roster) bool {
+		return !p.areUpgraded(committee.Keypers, network.Identity{})
+	})
+}
+
 // checkPeersUpgraded fails if a connected peer with one of roles is below erasureWireLevel.
 func (s *server) checkPeersUpgraded(roles ...network.Role) error {
 	for _, peer := range s.follower.ListPeers(roles...) {
@@ -52,11 +67,17 @@ func (s *server) recordsErasures() (hasErasure bool) {
 	}
 	latest := s.follower.GetChain().GetLatestRoster()
 	for _, role := range network.Roles {
-		if slices.ContainsFunc(latest.ListAllMembers(role), func(member network.Member) bool {
-			return member.Identity != s.runtime.Self && s.peerLevels.getLevel(member.Identity) < erasureWireLevel
-		}) {
+		if !s.peerLevels.areUpgraded(latest.ListAllMembers(role), s.runtime.Self) {
 			return false
 		}
 	}
 	return s.checkPeersUpgraded(network.Roles...) == nil
+}
+
+// canDraftErasure reports whether the next record may be an erasure. Boards are kept from recordsErasures on, so also while this waits for a handover.
+func (s *server) canDraftErasure() (canFollow bool) {
+	s.auctions.View(func(state *auction.State) {
+		canFollow = s.peerLevels.canFollowErasure(state, auction.LockNumber(s.releasedLock.Load()))
+	})
+	return canFollow && s.recordsErasures()
 }

@@ -44,6 +44,8 @@ func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 	}
 	chain, version, sharings := s.Follower.GetChain(), s.Follower.GetConfirmedMark().RosterVersion, s.ListSharings()
 	takeover, _ := s.Auctions.GetTakeover()
+	// The committees and the roster may have changed since the approvals.
+	hasErasure := s.erasure.Load() != nil && s.RecordsErasures()
 	result := &draft{verdicts: map[*request]error{}}
 	s.Auctions.View(func(state *auction.State) {
 		var next *auction.Draft
@@ -58,7 +60,9 @@ func (s *sequencer) buildDraft(ctx context.Context) (*draft, error) {
 		}
 		addDueLocks(next, len(requests))
 		s.sharings.addFirstValid(state, next, version, sharings)
-		s.addErasure(state, next)
+		if hasErasure {
+			s.addErasure(state, next)
+		}
 		for _, waiting := range requests {
 			if waiting.revocation != nil {
 				result.verdicts[waiting] = waiting.revocation
