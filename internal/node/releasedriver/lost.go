@@ -30,10 +30,13 @@ func (r *Releaser) followErasures() {
 // runLossCheck finds the erased locks that no peer offers. That ends no attempt to fetch them, so a node that returns with one undoes the loss.
 func (r *Releaser) runLossCheck(ctx context.Context) error {
 	var previous roundset.Set
-	for wakeup.Sleep(ctx, lossInterval) {
+	for sampledAt := time.Now(); wakeup.Sleep(ctx, lossInterval); {
 		r.mutex.Lock()
-		current := r.machine.FindUnavailable(r.series.GetErased(), r.follower.GetChain().GetLatestRoster())
-		if view, lost := *r.view.Load(), current.Intersect(previous); !slices.Equal(lost, view.lost) {
+		view, latest := *r.view.Load(), r.follower.GetChain().GetLatestRoster()
+		// A new loss needs advertisements from after the previous sample, which knew the erasure. One late heartbeat does not undo a loss.
+		current := r.machine.FindUnavailable(r.series.GetErased(), latest, sampledAt).Union(r.machine.FindUnavailable(view.lost, latest, time.Time{}))
+		sampledAt = time.Now()
+		if lost := current.Intersect(previous); !slices.Equal(lost, view.lost) {
 			next := view
 			next.lost, next.replaced, next.releasesChanged = lost, make(chan struct{}), make(chan struct{})
 			r.view.Store(&next)

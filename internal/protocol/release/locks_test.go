@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/releasetest"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -109,4 +110,30 @@ func TestLocksOpenAfterAnOutageWhenTheirCommitteesAlternate(t *testing.T) {
 	startNodes(cluster.Nodes[:8])
 	cluster.Run(3 * time.Second)
 	cluster.RequireReleased(cluster.Nodes, 400)
+}
+
+// The keypers stay live for seconds after their last messages, which precede the release.
+func TestLockIsUnavailableOnlyByAdvertisementsAfterItsErasure(t *testing.T) {
+	t.Parallel()
+	for name, isPartition := range map[string]bool{"partition": true, "no shares": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newLockCluster(t, 4, 3)
+			keypers, gateway := cluster.Nodes[:4], cluster.Nodes[4]
+			cluster.AddLocks(1)
+			cluster.Run(10 * time.Second)
+			for _, keyper := range keypers {
+				if isPartition {
+					keyper.Stop(false)
+				} else {
+					keyper.EditMessage = func(*release.Message) *release.Message { return &release.Message{} }
+				}
+			}
+			cluster.TriggerLocks()
+			cluster.Run(100 * time.Millisecond)
+			erasedAt := cluster.GetNow()
+			cluster.Run(1500 * time.Millisecond)
+			unavailable := gateway.Machine.FindUnavailable(roundset.New(1, 1), cluster.GetEntry(1).Epoch.Roster, erasedAt)
+			require.Equal(t, !isPartition, unavailable.Contains(1))
+		})
+	}
 }

@@ -36,10 +36,11 @@ func (m *Machine) subtractAdvertised(holes roundset.Set) roundset.Set {
 
 // FindUnavailable returns the triggered candidates that the node lacks and no peer advertises. It returns
 // none unless the node hears from a threshold of roster's keypers, since it may be the one that is cut off.
-func (m *Machine) FindUnavailable(candidates roundset.Set, roster *network.Roster) roundset.Set {
+// A keyper counts only with a message after heardAfter: it stays live for livenessTimeout, with an advertisement that may precede the release.
+func (m *Machine) FindUnavailable(candidates roundset.Set, roster *network.Roster, heardAfter time.Time) roundset.Set {
 	liveCount := 0
 	for _, member := range roster.Keypers {
-		if keyper := m.peersByIdentity[member.Identity]; member.Identity == m.config.Self || keyper != nil && keyper.live {
+		if keyper := m.peersByIdentity[member.Identity]; member.Identity == m.config.Self || keyper != nil && keyper.live && keyper.heardAt.After(heardAfter) {
 			liveCount++
 		}
 	}
