@@ -48,7 +48,7 @@ func (l *Log) approveTakeover(approvedVersion, version uint64) (network.Hash, er
 	if approvedVersion == 0 || err != nil || version != latest.Version || auction.FindLastVersion(chain, approved) != version {
 		return network.Hash{}, fmt.Errorf("keyper.take_over_auctions is %d, which does not approve a takeover by roster version %d", approvedVersion, version)
 	}
-	if l.FindUnreachableCommittee() == nil {
+	if !l.NeedsTakeover() {
 		return network.Hash{}, errors.New("this keyper reaches a threshold of every committee that the auctions need")
 	}
 	return auction.ComputeTakeoverDigest(chain.ID, latest), nil

@@ -71,6 +71,11 @@ func (l *Log) FindUnreachableCommittee() *network.Roster {
 	return nil
 }
 
+// NeedsTakeover reports whether a needed committee is unreachable, or substitute votes have begun a takeover. The committee's return does not undo those.
+func (l *Log) NeedsTakeover() bool {
+	return l.FindUnreachableCommittee() != nil || l.readSharings().HasUnfinishedTakeover(l.follower.GetChain().GetLatestRoster())
+}
+
 // WarnOfUnreachableCommittee adds the result of FindUnreachableCommittee to status.
 func (l *Log) WarnOfUnreachableCommittee(status *tuvalov1.NodeStatus) {
 	if roster := l.FindUnreachableCommittee(); roster != nil {

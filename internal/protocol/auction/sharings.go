@@ -13,6 +13,8 @@ type NeededSharing struct {
 	Previous *network.VerifiedEpoch
 	// LastLock is the last unreleased lock that names the sharing, or 0.
 	LastLock LockNumber
+	// isErased is set only for a live key's sharing that substitute votes have erased.
+	isErased bool
 }
 
 // Sharings is an immutable summary of the long-term keys in a State. The zero value is that of the empty log.
@@ -60,7 +62,7 @@ func (s *State) GetSharings(released LockNumber) *Sharings {
 	previous := map[network.G1]*network.VerifiedEpoch{}
 	for _, sharing := range s.sharings {
 		if lastLock, isNeeded := lastLocks[sharing.Record.Epoch]; isNeeded {
-			summary.Needed = append(summary.Needed, NeededSharing{sharing, previous[sharing.Record.PublicKey], lastLock})
+			summary.Needed = append(summary.Needed, NeededSharing{sharing, previous[sharing.Record.PublicKey], lastLock, s.IsErased(sharing.Record.Epoch)})
 		}
 		if !HasSameKeypers(sharing.Roster, summary.Successor) {
 			summary.LastEarlierLock = max(summary.LastEarlierLock, s.lastLocks[sharing.Record.Epoch])
@@ -82,6 +84,12 @@ func (s *Sharings) FindNeeded(epoch network.Epoch) *NeededSharing {
 // again, so the answer is also safe for a copy of the log that is behind.
 func (s *Sharings) IsObsolete(epoch network.Epoch) bool {
 	return epoch <= s.LastEpoch && s.FindNeeded(epoch) == nil
+}
+
+// HasUnfinishedTakeover reports whether substitute votes have already erased all that a Takeover by roster would give up, and that is not nothing.
+func (s *Sharings) HasUnfinishedTakeover(roster *network.Roster) bool {
+	others := slices.DeleteFunc(slices.Clone(s.Needed), func(sharing NeededSharing) bool { return HasSameKeypers(sharing.Roster, roster) })
+	return len(others) > 0 && !slices.ContainsFunc(others, func(sharing NeededSharing) bool { return !sharing.isErased })
 }
 
 // ListCommittees returns the rosters whose keypers the log or an unreleased lock needs. It may repeat one.

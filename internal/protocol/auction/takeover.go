@@ -64,7 +64,12 @@ func (s *State) NeedsOtherKeypers(roster *network.Roster) bool {
 
 // IsKeyLost reports whether a Takeover has given up the key of a pending auction. It is locked as usual, but never opens.
 func (s *State) IsKeyLost(pending *Auction) bool {
-	return pending.IsPending() && s.keyring.findKey(pending.PublicKey).isDropped
+	if !pending.IsPending() {
+		return false
+	}
+	// Substitute votes erase the key's sharing one record before the Takeover drops the key.
+	key := s.keyring.findKey(pending.PublicKey)
+	return key.isDropped || s.IsErased(key.Sharing.Record.Epoch)
 }
 
 // AddTakeover adds takeover as the record's only operation. Only its keypers vote on that record.

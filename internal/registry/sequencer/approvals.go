@@ -51,7 +51,7 @@ func (s *sequencer) collectErasure(ctx context.Context) error {
 }
 
 func (s *sequencer) collectTakeover(ctx context.Context) error {
-	if adopted, _ := s.Auctions.GetTakeover(); adopted != nil || s.Auctions.FindUnreachableCommittee() == nil {
+	if adopted, _ := s.Auctions.GetTakeover(); adopted != nil || !s.Auctions.NeedsTakeover() {
 		return nil
 	}
 	if err := s.CheckPeersUpgraded(); err != nil {
