@@ -99,13 +99,23 @@ func (e *Exchange) CreateAuction(ctx context.Context, name string, options Aucti
 	if command.PublicKey, err = e.fetchAuctionKey(ctx); err != nil {
 		return nil, fmt.Errorf("create auction %q: %w", name, err)
 	}
-	created, err := e.submitCommand(ctx, command)
-	if errors.Is(err, ErrAuctionConflict) {
+	for {
+		created, err := e.submitCommand(ctx, command)
+		if !errors.Is(err, ErrAuctionConflict) {
+			return created, err
+		}
 		if existing, _ := e.client.GetAuction(ctx, name); existing != nil && existing.getDefinition().Terms == command.Terms && isChangeOf(existing.Changes[0], command) {
 			return existing, nil
+		} else if existing != nil {
+			return nil, err
 		}
+		// The log may have got a new key since the fetch. A name is used once, so at most one of the commands is recorded.
+		newest, keyError := e.fetchAuctionKey(ctx)
+		if keyError != nil || newest == command.PublicKey {
+			return nil, err
+		}
+		command.PublicKey = newest
 	}
-	return created, err
 }
 
 // CheckAuction returns the error of CreateAuction for a malformed name or schedule, without a call.
