@@ -1,6 +1,7 @@
 package faultfs
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -51,15 +52,13 @@ func applyJournal(journalPath string, keepProbability float64, random *rand.Rand
 		data, err := os.ReadFile(path)
 		switch {
 		case err != nil:
-		case len(data) == 0:
-			// The process died before the change that this entry would have described.
 		case isUndo:
 			var byteCount int64
 			byteCount, err = revertInode(linkPath, data, keepProbability, random)
 			loss.ByteCount += byteCount
 		default:
 			changes = append(changes, entryChange{})
-			err = json.Unmarshal(data, &changes[len(changes)-1])
+			err = json.NewDecoder(bytes.NewReader(data)).Decode(&changes[len(changes)-1]) // An earlier use's bytes may follow.
 		}
 		if err != nil {
 			return loss, fmt.Errorf("%s: %w", entry.Name(), err)
@@ -74,7 +73,7 @@ func applyJournal(journalPath string, keepProbability float64, random *rand.Rand
 		}
 		loss.ChangeCount++
 	}
-	return loss, os.RemoveAll(journalPath)
+	return loss, removeJournal(journalPath)
 }
 
 // undoRecord holds the contents of a file from offset before a write.
