@@ -18,6 +18,6 @@ func TestCursorOfANewKeyperSkipsTheEpochsBeforeItsMembership(t *testing.T) {
 	})
 	_, lastRound := f.GetScheduledRange()
 	puller := &keyperPuller{identity: f.NewNode(network.RoleKeyper, 10).Member.Identity}
-	require.NoError(t, archive.pullHoles(t.Context(), puller, lastRound))
+	require.NoError(t, archive.pullHoles(t.Context(), newAttestationReader(archive.Log), puller, lastRound))
 	require.Equal(t, lastRound, puller.completeThrough)
 }

@@ -97,6 +97,7 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 			savedAt = now
 			a.saveCursors(ctx, version, pullers)
 		}
+		archived := newAttestationReader(a.Log) // The keypers mostly have their holes in the same rounds.
 		for _, puller := range pullers {
 			if puller.busy.Load() || puller.completeThrough >= limit || now.Before(puller.retryAt) || !a.IsConnected(puller.identity) {
 				continue
@@ -104,7 +105,7 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 			puller.busy.Store(true)
 			calls.Go(func() {
 				defer puller.busy.Store(false)
-				err := errors.Join(a.pullHoles(ctx, puller, limit), a.refillSalvagedRounds(ctx, puller))
+				err := errors.Join(a.pullHoles(ctx, archived, puller, limit), a.refillSalvagedRounds(ctx, puller))
 				if err != nil && ctx.Err() == nil {
 					a.Logger.Debug("attestations not pulled", "keyper", puller.identity, "error", err)
 				}
@@ -129,7 +130,7 @@ func (a *Archive) saveCursors(ctx context.Context, version bidlog.HistoryVersion
 
 // pullHoles requests the keyper's oldest holes up to the round limit. If the oldest
 // stays, it also requests the newest window and one window in between.
-func (a *Archive) pullHoles(ctx context.Context, puller *keyperPuller, limit network.Round) error {
+func (a *Archive) pullHoles(ctx context.Context, archived *attestationReader, puller *keyperPuller, limit network.Round) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	stored, err := a.Log.ReadCursor(puller.identity)
@@ -139,7 +140,7 @@ func (a *Archive) pullHoles(ctx context.Context, puller *keyperPuller, limit net
 	firstScheduled, _ := a.Schedule.GetScheduledRange()
 	before := puller.completeThrough
 	first := max(before+1, stored+1, firstScheduled)
-	oldestHole, err := a.pullWindow(ctx, puller.identity, first, limit)
+	oldestHole, err := a.pullWindow(ctx, archived, puller.identity, first, limit)
 	if puller.completeThrough = oldestHole - 1; puller.completeThrough > before {
 		puller.failureCount = 0
 		return err
@@ -150,13 +151,13 @@ func (a *Archive) pullHoles(ctx context.Context, puller *keyperPuller, limit net
 		return err
 	}
 	newest := limit - windowRounds + 1
-	if _, err := a.pullWindow(ctx, puller.identity, newest, limit); err != nil {
+	if _, err := a.pullWindow(ctx, archived, puller.identity, newest, limit); err != nil {
 		return err
 	}
 	if puller.sweepFrom += windowRounds; puller.sweepFrom < first+windowRounds || puller.sweepFrom >= newest {
 		puller.sweepFrom = first + windowRounds
 	}
-	_, err = a.pullWindow(ctx, puller.identity, puller.sweepFrom, newest-1)
+	_, err = a.pullWindow(ctx, archived, puller.identity, puller.sweepFrom, newest-1)
 	return err
 }
 
@@ -172,7 +173,7 @@ func (a *Archive) refillSalvagedRounds(ctx context.Context, puller *keyperPuller
 	defer cancel()
 	span := rounds[rand.N(len(rounds))]
 	first := span.First + network.Round(rand.N(span.Count())/windowRounds*windowRounds)
-	oldestHole, err := a.pullWindow(ctx, puller.identity, first, span.Last)
+	oldestHole, err := a.pullWindow(ctx, newAttestationReader(a.Log), puller.identity, first, span.Last)
 	puller.refilled = puller.refilled.Union(roundset.New(first, oldestHole-1))
 	return err
 }
@@ -195,13 +196,14 @@ func (a *Archive) skipOtherCommittees(ctx context.Context, keyper network.Identi
 
 // pullWindow queues what keyper returns for its holes in the window that starts at first
 // and ends at limit at the latest. It returns the first round that is not known to be complete.
-func (a *Archive) pullWindow(ctx context.Context, keyper network.Identity, first, limit network.Round) (network.Round, error) {
+func (a *Archive) pullWindow(ctx context.Context, reader *attestationReader, keyper network.Identity, first, limit network.Round,
+) (network.Round, error) {
 	first, err := a.skipOtherCommittees(ctx, keyper, first, limit)
 	if err != nil || first > limit {
 		return first, err
 	}
 	count := int(min(limit-first+1, windowRounds))
-	archived, err := a.Log.ReadAttestations(first, count)
+	archived, err := reader.readRounds(first, count)
 	if err != nil {
 		return first, err
 	}
