@@ -115,6 +115,14 @@ func (c *Chain) GetRoster(version uint64) (*Roster, error) {
 	return &c.changes[version].Roster, nil
 }
 
+// GetRosterHash returns the hash of the roster that has version, without computing it again.
+func (c *Chain) GetRosterHash(version uint64) (Hash, error) {
+	if _, err := c.GetRoster(version); err != nil {
+		return Hash{}, err
+	}
+	return c.hashes[version], nil
+}
+
 // GetLatestRoster returns the roster with the highest version.
 func (c *Chain) GetLatestRoster() *Roster { return &c.changes[len(c.changes)-1].Roster }
 

@@ -21,11 +21,10 @@ var errConflict = errors.New("the peer's rosters or assignments contradict those
 
 // computeRosterHash returns nil for a version that the node lacks.
 func (f *Follower) computeRosterHash(version uint64) []byte {
-	roster, err := f.GetChain().GetRoster(version)
+	hash, err := f.GetChain().GetRosterHash(version)
 	if err != nil {
 		return nil
 	}
-	hash := roster.ComputeHash()
 	return hash[:]
 }
 
