@@ -44,3 +44,31 @@ Not tried: postponing a DKG while the gateways shed bids, and making a returning
 ## Test
 
 `schedule.TestHorizonOfShortEpochsGrowsWithTheCommittee` failed before. Only the scenario shows the refusals.
+
+## Profiled
+
+A model then sampled the nodes' CPU profiles in full-size runs. The machine was 32 cores of an AMD EPYC.
+
+| Waste | Share of the role's CPU time | Fix | Afterwards |
+|---|---|---|---|
+| The test tool's undo journal created a file for each record. The time was in those calls; we suspect ext4's search past recently deleted inodes | 20% of the keypers' and 27% of the registry's, before any fault | It reuses its files | 2% of the keypers'; the registry was not profiled again |
+| The leader read and decoded the same 256 rounds of attestations for each of 21 returning keypers, four times a second | 30% of the gateways', from 85 to 90 s | The pulls of an interval share their reads | About 1% |
+| The roster was hashed for each head that a node sent or compared | 3 to 5% of the keypers' | The chain's hash is used | Not in the profile |
+
+`faultfs.TestJournalReusesItsFiles`, `archive.TestPullsOfOneIntervalReadEachRoundOnce` and `registrysync.TestRosterIsNotHashedForEachHead` count that work, and each failed before its fix. Their gains were not measured separately.
+
+Two alternating runs each:
+
+| Version | Refused | Backlog released after, ms |
+|---|---|---|
+| Before, niceness +10 | 25,740; 8,699 | 3,121; 2,143 |
+| Before, `SCHED_BATCH` | 18,325; 32,373 | 4,909; 3,093 |
+| With the three fixes, niceness +10 | 936; 890 | 3,028; 2,985 |
+| With the three fixes, `SCHED_BATCH` | 10,767; 8,902 | 3,278; 3,287 |
+
+The host withheld 140 to 245 CPU-seconds in three of the eight runs. Niceness is better here. It was also in a variant of `mass-restart` with four restarts in a run:
+284 and 299 bids were too late with it, and 680 and 1,258 without. The second worst release after a restart took 56 to 111 ms with it, and 57 to 127 without.
+
+**Wrong guess.** We expected bids of distant rounds to be shed in short stalls. But the median refusal came 300 to 600 ms after the last moment at which the generator sends a bid of that round.
+With the fixes, over 80% are bids that miss their cutoff while the cores have no idle time. They are shed unchecked, and are `TOO_LATE` only if their round has closed, and then only 32 of a request.
+We left that limit: it keeps a forged bid from showing whether its ID is in use. `admission.TestBidsThatBusyCoresDelayPastTheirCloseAreRefusedAsOverloaded` is an expected failure that shows it.
