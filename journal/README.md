@@ -324,6 +324,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [`committee status` announced a takeover too early, and failed before the first release](bugs/committee-status.md)
 - [Two concurrent recoveries erased a market's history](bugs/concurrent-recoveries.md)
 - [`verify` accepted files that contradict each other](bugs/contradicting-evidence.md)
+- [`auction create` failed if it met a new long-term key](bugs/creation-met-a-new-key.md)
 - [The cursor passed rounds that were still in a pipe](bugs/cursor-into-a-pipe.md)
 - [A cursor passed the rounds that were written to a terminal](bugs/cursor-into-a-terminal.md)
 - [One cut link at the registry's leader stopped all auctions](bugs/cut-link-stopped-auctions.md)
@@ -345,6 +346,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A failed empty flush was repeated without yielding](bugs/empty-flush-repeated-at-once.md)
 - [Equal packet loss on all links replaces a healthy leader](bugs/equal-loss-replaces-a-healthy-leader.md)
 - [A late trigger after another late one had the age 0](bugs/equally-late-triggers-had-no-age.md)
+- [An erasure that replaced keypers could not parse stopped the auction log](bugs/erasure-for-replaced-old-keypers.md)
 - [A long backlog stalled after its 1,024th round](bugs/evicted-requests-in-a-long-backlog.md)
 - [`store verify` called an expired auction's file damage](bugs/expired-auction-reported-as-damage.md)
 - [An expired auction stopped the archiver for good](bugs/expired-auction-stopped-the-archiver.md)
@@ -353,6 +355,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A busy registry's extensions fell behind](bugs/extensions-fell-behind.md)
 - [A fallback nameserver's answer overruled the first one's](bugs/fallback-nameserver-overruled-the-first.md)
 - [A gateway that restarted on a full disk logged expired rounds as damaged](bugs/false-damage-on-a-full-disk.md)
+- [A false `auction key lost` in a partition](bugs/false-key-loss-in-a-partition.md)
 - [A fast clock caused false warnings of overdue rounds](bugs/false-overdue-warnings.md)
 - [Refusals named a false cause](bugs/false-refusal-causes.md)
 - [A fast local clock selected the wrong round and ended waits early](bugs/fast-client-clock.md)
@@ -393,6 +396,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [In Node 26, the TypeScript SDK kept dropped connections, and froze its process](bugs/http2-in-node.md)
 - [One voter with a hung disk kept four restarted ones from electing a leader](bugs/hung-voter-blocks-elections.md)
 - [A power loss during the creation of keys left a directory that never started](bugs/interrupted-key-creation.md)
+- [An interrupted takeover never ended](bugs/interrupted-takeover.md)
 - [A journal's check missed stored bids, in two ways](bugs/journal-check-missed-stored-bids.md)
 - [A journal filled with the bids of past rounds](bugs/journal-filled-with-past-bids.md)
 - [A journal that had lost its end made second bids](bugs/journal-loss-made-second-bids.md)
