@@ -27,6 +27,7 @@ The hourly erasure also retired the old committee, which is why it waited for th
 So the two are separate now. The erasure waits for 48 hours or 56 epochs, and the mesh keeps the committee for as long as the auctions need it. The wait remains because a node of wire level 5 keeps nobody.
 
 A node adds a committee to its peers only if the log names it. An unreleased lock merely delays its removal: otherwise a wiped node would admit every retired committee until it had fetched the old releases.
+The exception is [the last replaced committee with a lock](restart-dropped-the-committee-of-a-lock.md).
 
 ## A lost committee
 

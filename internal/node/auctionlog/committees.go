@@ -24,18 +24,24 @@ func (l *Log) KeepCommittees(getReleased func() auction.LockNumber, keep func([]
 	l.host.Go("auction committees", func(ctx context.Context) error {
 		var kept []*network.Roster
 		for isRunning := l.WaitReplayed(ctx) == nil; isRunning; isRunning = wakeup.Wait(ctx, changes, committeeInterval) {
-			sharings := l.readSharings()
-			// A node that lacks old releases must not admit their retired committees again.
-			sharings.Needed = slices.DeleteFunc(sharings.Needed, func(sharing auction.NeededSharing) bool {
-				return !slices.ContainsFunc(kept, func(roster *network.Roster) bool { return auction.HasSameKeypers(roster, sharing.Roster) })
-			})
-			if needed := l.listReplacedCommittees(sharings); !slices.Equal(needed, kept) {
+			if needed := l.listKeptCommittees(kept); !slices.Equal(needed, kept) {
 				kept = needed
 				keep(kept)
 			}
 		}
 		return nil
 	})
+}
+
+// listKeptCommittees returns the replaced committees to keep as peers. kept is its previous result, or nil after a start.
+func (l *Log) listKeptCommittees(kept []*network.Roster) []*network.Roster {
+	sharings := l.readSharings()
+	// A node that lacks old releases must not admit all their retired committees again. The last one's locks may still await their opening.
+	sharings.Needed = slices.DeleteFunc(sharings.Needed, func(sharing auction.NeededSharing) bool {
+		return sharing.LastLock != sharings.LastEarlierLock &&
+			!slices.ContainsFunc(kept, func(roster *network.Roster) bool { return auction.HasSameKeypers(roster, sharing.Roster) })
+	})
+	return l.listReplacedCommittees(sharings)
 }
 
 func (l *Log) readSharings() (sharings *auction.Sharings) {
