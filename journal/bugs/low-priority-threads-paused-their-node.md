@@ -31,6 +31,7 @@ It took 46 to 115 s with niceness, and 37 to 46 s without.
 Background work now gets a full share of a core that other threads keep busy. Three alternating runs of `mass-restart` on 32 cores do not separate that from the noise:
 the restart's p99 was 93, 88 and 96 ms with niceness, and 71, 99 and 159 ms without. The worst rounds came 100 to 400 ms after the restart, before the keypers' first shares.
 The backlog of `quorum-outage-extensions` was released after a median of 2.3 s in nine runs with niceness and in nine without. But the slowest took 2.7 s with it, and two took 3.05 and 3.14 s without, on a contended host.
+[Later runs](refusals-beside-a-backlog.md#profiled) do show a cost: `quorum-outage-extensions` refused about 900 bids with niceness, and about 10,000 without.
 Before Linux 6.12 the kernel ignores the time slice; that was not measured.
 
 ## Test

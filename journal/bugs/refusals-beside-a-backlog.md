@@ -72,3 +72,12 @@ The host withheld 140 to 245 CPU-seconds in three of the eight runs. Niceness is
 **Wrong guess.** We expected bids of distant rounds to be shed in short stalls. But the median refusal came 300 to 600 ms after the last moment at which the generator sends a bid of that round.
 With the fixes, over 80% are bids that miss their cutoff while the cores have no idle time. They are shed unchecked, and are `TOO_LATE` only if their round has closed, and then only 32 of a request.
 We left that limit: it keeps a forged bid from showing whether its ID is in use. `admission.TestBidsThatBusyCoresDelayPastTheirCloseAreRefusedAsOverloaded` is an expected failure that shows it.
+
+Two forms between niceness and `SCHED_BATCH` were tried, in two alternating runs each. The host was contended, so they decide nothing, and neither was kept.
+
+| With the three fixes | Refused | Too late | Backlog released after, ms | CPU-seconds withheld |
+|---|---|---|---|---|
+| Niceness only for the gateways' pairings | 1,558; 4,844 | 116,086; 26,417 | 9,144; 2,541 | 587; 104 |
+| No niceness, and a pairing thread counts as starved once it waits a tenth of its time | 2,963; 7,022 | 66,619; 45,062 | 3,229; 3,369 | 400; 66 |
+
+The process of the load and the client takes up to 15 cores during the backlog, at normal priority. On one machine it competes with the nodes under every variant.
