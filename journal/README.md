@@ -516,6 +516,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A request's bids were reordered across sessions](bugs/request-order-across-sessions.md)
 - [An enrolment reordered the bids of one request](bugs/request-reordered-by-enrolment.md)
 - [A receipt could have more holders than its round's reservation](bugs/reservation-with-fewer-holders.md)
+- [A restart dropped the replaced committee of an unreleased lock](bugs/restart-dropped-the-committee-of-a-lock.md)
 - [A restart of the archiver let a damaged file's rounds expire](bugs/restart-dropped-the-hold-on-a-damaged-file.md)
 - [A group stopped if one member restarted while two were down](bugs/restart-while-two-are-down.md)
 - [A gateway that restarted in an outage of the keypers served no proof](bugs/restarted-gateway-served-no-proof.md)
@@ -592,6 +593,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [`proof submit-anchors` could not submit the anchor of an auction](bugs/submit-anchors-refused-auctions.md)
 - [The runbook's replacement put a named market's new gateway into the default market](bugs/successor-in-the-wrong-market.md)
 - [A recovery set a survivor's files aside before it had new ones](bugs/survivor-set-aside-early.md)
+- [A takeover stalls if the lost committee's registers were never copied](bugs/takeover-needs-the-lost-registers.md)
 - [Tests failed because 32 packages ran at once](bugs/tests-starved-by-parallel-packages.md)
 - [Two tests assumed an order that nothing promises](bugs/tests-that-assumed-an-order.md)
 - [Tests that had been loosened](bugs/tests-that-had-been-loosened.md)

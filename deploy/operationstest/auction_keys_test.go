@@ -1,8 +1,10 @@
 package operationstest_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -119,7 +122,8 @@ type stalledHandover struct {
 }
 
 // startStalledHandover returns after the takeover of the rounds. The auction "pending" has the old keyper's key.
-func startStalledHandover(t *testing.T, epochDuration time.Duration) *stalledHandover {
+// With blocksRegisters the two keypers never connect, so the new one cannot copy the registers either.
+func startStalledHandover(t *testing.T, epochDuration time.Duration, blocksRegisters bool) *stalledHandover {
 	ctx := devnettest.NewContext(t)
 	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: 250 * time.Millisecond, EpochDuration: epochDuration})
 	h := &stalledHandover{deployment: &deployment{TB: t, ctx: ctx, directory: cluster.Directory}, cluster: cluster, removed: cluster.GetNodes(network.RoleKeyper)[0]}
@@ -137,6 +141,10 @@ func startStalledHandover(t *testing.T, epochDuration time.Duration) *stalledHan
 		return nil
 	})
 	h.added, h.endStall = cluster.AddNode(network.RoleKeyper), endStall
+	keypers := []string{h.added.PeerAddress, h.removed.PeerAddress}
+	cluster.Links.Block(func(from, to string) bool {
+		return blocksRegisters && slices.Contains(keypers, from) && slices.Contains(keypers, to)
+	})
 	h.added.Start()
 	h.changeRoster(fmt.Sprintf("--remove %s --add %s", h.removed.Name, h.added.DescriptorFile), h.removed.Config.KeyDirectory)
 	wait.Until(t, wait.NewCheck("the takeover", func() bool { return h.fetchTakeoverStatus().InEffect }))
@@ -147,19 +155,48 @@ func (h *stalledHandover) readGauge(member *devnettest.InProcessNode, name strin
 	return devnettest.RequireRuntimeMetric(h, member.Server.Runtime, name)
 }
 
-func TestNewCommitteeGivesUpTheAuctionKeysOfALostOneOnlyWithItsOperatorsApproval(t *testing.T) {
-	selectKnownBug(t)
-	h := startStalledHandover(t, 2*time.Second)
+// hasCopiedRegisters looks for the local value that the new keyper stores after the copy.
+func (h *stalledHandover) hasCopiedRegisters() bool {
+	paths, err := filepath.Glob(filepath.Join(h.added.Config.DataDirectory, quorum.Subdirectory, "*"))
+	require.NoError(h, err)
+	return slices.ContainsFunc(paths, func(path string) bool {
+		content, _ := os.ReadFile(path) // The keyper may have replaced the file.
+		return bytes.Contains(content, []byte("handover"))
+	})
+}
+
+func (h *stalledHandover) loseRemovedKeyper() {
 	h.cluster.Links.Block(func(from, to string) bool { return from == h.removed.PeerAddress || to == h.removed.PeerAddress })
 	h.endStall()
 	h.removed.Stop()
+}
+
+func (h *stalledHandover) approveTakeover() {
+	h.added.Stop()
+	h.added.Config.Keyper.TakeOverAuctions = 1
+	h.added.Start()
+}
+
+func TestKnownBugTakeoverNeedsTheRegistersOfTheLostCommittee(t *testing.T) {
+	selectKnownBug(t)
+	h := startStalledHandover(t, 2*time.Second, true)
+	h.loseRemovedKeyper()
+	h.approveTakeover()
+	h.waitForStatus(`read the auction proposal: read the previous committee`)
+	expectError(t, "a takeover of the auctions stalls if the replaced committee is lost before its registers are copied",
+		h.tryStalledCommand("", "auction create later --close +100000 --key exchange.key"))
+}
+
+func TestNewCommitteeGivesUpTheAuctionKeysOfALostOneOnlyWithItsOperatorsApproval(t *testing.T) {
+	selectKnownBug(t)
+	h := startStalledHandover(t, 2*time.Second, false)
+	wait.Until(t, wait.NewCheck("the copy of the registers", h.hasCopiedRegisters))
+	h.loseRemovedKeyper()
 	h.runCommand("round get +2 %s", networkFlags)
 	require.Error(t, h.tryStalledCommand("", "auction create refused --close +100000 --key exchange.key"))
 	h.waitForStatus(`auctions need 1 keypers of the replaced roster version 0`)
 
-	h.added.Stop()
-	h.added.Config.Keyper.TakeOverAuctions = 1
-	h.added.Start()
+	h.approveTakeover()
 	h.createNearAuction("later")
 	h.requireKeyLost("auction open pending --key exchange.key")
 	h.requireKeyLost("auction get pending")
@@ -171,7 +208,7 @@ func TestNewCommitteeGivesUpTheAuctionKeysOfALostOneOnlyWithItsOperatorsApproval
 
 func TestHourlyKeysGoOnDuringAStalledHandoverOfTheAuctionKeys(t *testing.T) {
 	selectKnownBug(t)
-	h := startStalledHandover(t, 500*time.Millisecond)
+	h := startStalledHandover(t, 500*time.Millisecond, false)
 	registry := h.cluster.GetNodes(network.RoleRegistry)[0]
 	lastEpoch := h.readGauge(registry, "tuvalo_dkg_epoch") + schedule.MaxBoardCount
 	wait.Until(t, wait.NewCheck("more epochs than the registry has boards", func() bool { return h.readGauge(registry, "tuvalo_dkg_epoch") > lastEpoch }))
