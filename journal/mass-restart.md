@@ -96,3 +96,13 @@ A release then needs 43 of only 44 keypers. That phase was not profiled again. N
 ## The ten-minute scenarios
 
 **The question for borrowed machines:** do `mass-restart-10m` and `quorum-outage-10m` still hold at full size? They last ran at 4291f871, and each needs 32 idle cores for a quarter of an hour.
+
+Each ran on one borrowed machine with 32 AVX2 cores. **Both fail.** No run lost a bid or gave a wrong answer.
+
+| Run | Commit | Withheld by the host, CPU-seconds | Acknowledged | Too late | Refused | Result |
+|---|---|---|---|---|---|---|
+| `mass-restart-10m` | e3533557 | 2,874 | 3,325,758 | 15,380 | 10,840 | No violation. Only the new expectation of no refusal is missed. Live after 1,872 ms |
+| `quorum-outage-10m`, void | e3533557 | 498 | 1,476,471 | 1,218 | 1,696,396 | The previous run's 15 GB were still on the disk, which filled. The backlog took 2.1 s |
+| `quorum-outage-10m` | 41acf963 | 329 | 3,172,624 | 1,441 | 20 | The backlog took 3.4 s, and the SDK's watch got 295 rounds late. The last bid opened after 44 s |
+
+Neither was profiled or compared with a511500d. The second differs from the void run in opening twice as many bids beside the releases.
