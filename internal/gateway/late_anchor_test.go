@@ -86,11 +86,20 @@ func TestAnchorThatIsServedDuringAStallOfTheRegistryIsCommitted(t *testing.T) {
 func TestRoundThatGetsItsAnchorLateOpensAsUndecided(t *testing.T) {
 	t.Parallel()
 	var syncMutex sync.RWMutex
-	n, _ := startStallingNetwork(t, &syncMutex)
+	n, disks := startStallingNetwork(t, &syncMutex)
 	openDuringStall := func() (network.Round, proof.AnchorStatus) {
 		syncMutex.Lock()
 		defer syncMutex.Unlock()
 		round := n.Genesis.GetDueRound(time.Now()) + 2
+		// The gateway fetches the anchor from the third node, and must be too slow to commit it before the opening.
+		disk, slowFrom := disks[n.gateways[0]], n.Genesis.GetTriggerTime(round).Add(-150*time.Millisecond)
+		disk.SetHook(func(operation errorfs.Op) error {
+			if faultfs.IsSync(operation) && time.Now().After(slowFrom) {
+				time.Sleep(500 * time.Millisecond)
+			}
+			return nil
+		})
+		defer disk.SetHook(nil)
 		return round, requireValue(n.exchange.OpenRound(n.ctx, round))(t).AnchorStatus
 	}
 	var served proof.AnchorStatus

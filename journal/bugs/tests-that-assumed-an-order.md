@@ -24,3 +24,10 @@ With that order forced, the test's helper timed out with the same symptom. A cli
 **Fix.** The helper does so too, but only after the removed node reports the new roster and no leader. Every approval must still be accepted.
 
 **Test.** `TestApprovalThatARemovedNodeCannotServeSucceedsAtAListedOne`.
+
+## The test of a late anchor needed a slow gateway
+
+`gateway.TestRoundThatGetsItsAnchorLateOpensAsUndecided` repeats until a round opens before its anchor. It timed out in a CI run, and 4 of 10 further runs took over 45 s.
+An opening asks the registry for the anchor and waits briefly for its commit, so a fast gateway nearly always has it. The test now slows the gateway's syncs after the close, and 20 of 20 runs passed at the first attempt.
+
+Three guesses were wrong: real disks instead of those in memory, a period that is no multiple of the search interval, and cutting the gateway off from the third registry node.
