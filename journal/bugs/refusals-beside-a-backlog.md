@@ -55,7 +55,9 @@ A model then sampled the nodes' CPU profiles in full-size runs. The machine was 
 | The leader read and decoded the same 256 rounds of attestations for each of 21 returning keypers, four times a second | 30% of the gateways', from 85 to 90 s | The pulls of an interval share their reads | About 1% |
 | The roster was hashed for each head that a node sent or compared | 3 to 5% of the keypers' | The chain's hash is used | Not in the profile |
 
-`faultfs.TestJournalReusesItsFiles`, `archive.TestPullsOfOneIntervalReadEachRoundOnce` and `registrysync.TestRosterIsNotHashedForEachHead` count that work, and each failed before its fix. Their gains were not measured separately.
+`archive.TestPullsOfOneIntervalReadEachRoundOnce` and `registrysync.TestRosterIsNotHashedForEachHead` count that work, and each failed before its fix. Their gains were not measured separately.
+
+**The first fix is undone.** It changed the undo journal's format, and the upgrade tests apply a power loss to journals that earlier versions have written. The figures below include it.
 
 Two alternating runs each:
 

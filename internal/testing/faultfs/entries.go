@@ -58,7 +58,7 @@ func (f *FS) recordChange(change entryChange, perform func() error) (err error) 
 	}
 	changePath := getChangePath(f.journalPath, f.nextSequence)
 	f.nextSequence++
-	if err := f.spares.writeFile(changePath, encoded); err != nil {
+	if err := os.WriteFile(changePath, encoded, 0o600); err != nil {
 		return err
 	}
 	f.unsynced = append(f.unsynced, unsyncedChange{change, f.nextSequence - 1, time.Now()})
@@ -139,7 +139,7 @@ func (f *FS) commitChanges(directory string, end uint64) error {
 	f.unsynced = remaining
 	// Oldest first, so that the death of the process leaves no record whose successor is gone.
 	for _, sequence := range slices.Backward(committed) {
-		err = errors.Join(err, f.spares.releaseFile(getChangePath(f.journalPath, sequence)))
+		err = errors.Join(err, os.Remove(getChangePath(f.journalPath, sequence)))
 	}
 	f.mutex.Unlock()
 	// Deleting a large file is slow, so it is done outside the lock.

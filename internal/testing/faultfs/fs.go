@@ -38,7 +38,6 @@ type FS struct {
 	// unsynced holds the journaled changes, oldest first.
 	unsynced []unsyncedChange
 	inodes   map[uint64]*inodeJournal
-	spares   sparePool
 }
 
 // getJournalPath returns the undo journal of a data directory. It is a sibling
@@ -53,8 +52,7 @@ func NewFS(directory string) (*FS, error) {
 		return nil, err
 	}
 	f := &FS{FS: vfs.Default, journalPath: getJournalPath(absolutePath), inodes: map[uint64]*inodeJournal{}}
-	f.spares.directory = getSparePath(f.journalPath)
-	if err := errors.Join(removeJournal(f.journalPath), os.MkdirAll(f.journalPath, 0o700), os.Mkdir(f.spares.directory, 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(f.journalPath), os.MkdirAll(f.journalPath, 0o700)); err != nil {
 		return nil, fmt.Errorf("create undo journal: %w", err)
 	}
 	return f, nil

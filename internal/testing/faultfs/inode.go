@@ -58,7 +58,7 @@ func (f *FS) acquireJournal(path string) (*inodeJournal, error) {
 		if err := os.Link(path, journal.linkPath); err != nil {
 			return nil, err
 		}
-		if journal.undo, err = f.spares.createFile(journal.linkPath+undoSuffix, make([]byte, undoHeaderSize)); err != nil {
+		if journal.undo, err = os.Create(journal.linkPath + undoSuffix); err != nil {
 			return nil, errors.Join(err, os.Remove(journal.linkPath))
 		}
 		f.inodes[status.Ino] = journal
@@ -70,7 +70,7 @@ func (f *FS) acquireJournal(path string) (*inodeJournal, error) {
 // dropJournal requires f.mutex.
 func (f *FS) dropJournal(journal *inodeJournal) error {
 	delete(f.inodes, journal.inode)
-	return errors.Join(journal.undo.Close(), f.spares.releaseFile(journal.linkPath+undoSuffix), os.Remove(journal.linkPath))
+	return errors.Join(journal.undo.Close(), os.Remove(journal.linkPath+undoSuffix), os.Remove(journal.linkPath))
 }
 
 // releaseDeletedInodes drops the journals of closed files that have no other name left.

@@ -1,7 +1,6 @@
 package faultfs
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -52,13 +51,15 @@ func applyJournal(journalPath string, keepProbability float64, random *rand.Rand
 		data, err := os.ReadFile(path)
 		switch {
 		case err != nil:
+		case len(data) == 0:
+			// The process died before the change that this entry would have described.
 		case isUndo:
 			var byteCount int64
 			byteCount, err = revertInode(linkPath, data, keepProbability, random)
 			loss.ByteCount += byteCount
 		default:
 			changes = append(changes, entryChange{})
-			err = json.NewDecoder(bytes.NewReader(data)).Decode(&changes[len(changes)-1]) // An earlier use's bytes may follow.
+			err = json.Unmarshal(data, &changes[len(changes)-1])
 		}
 		if err != nil {
 			return loss, fmt.Errorf("%s: %w", entry.Name(), err)
@@ -73,7 +74,7 @@ func applyJournal(journalPath string, keepProbability float64, random *rand.Rand
 		}
 		loss.ChangeCount++
 	}
-	return loss, removeJournal(journalPath)
+	return loss, os.RemoveAll(journalPath)
 }
 
 // undoRecord holds the contents of a file from offset before a write.
