@@ -16,6 +16,7 @@ type Auctions interface {
 	WaitCurrent(context.Context) error
 	FindByKey(network.Round) *auction.Auction
 	CheckKey(*auction.Auction) error
+	IsKeyErased(*auction.Auction) bool
 }
 
 // findAuctions sets the Auction of each undecided bid for one, or refuses the bid. It precedes the queue, because the
@@ -57,6 +58,10 @@ func (b *batch) selectUnsuspended(ctx context.Context, outcomes []*Outcome) []*O
 			halted = append(halted, outcome)
 		case outcome.Auction != nil && outcome.Auction.Status == auction.StatusCancelled:
 			cancelled = append(cancelled, outcome)
+		case outcome.Auction != nil && b.Auctions.IsKeyErased(outcome.Auction):
+			outcome.Explanation = fmt.Sprintf("auction %q takes no bids until the keypers' takeover has decided whether its key is lost", outcome.Auction.Name)
+			halted = append(halted, outcome)
+			return true
 		default:
 			return false
 		}

@@ -19,7 +19,8 @@ import (
 // laggingAuctions shows the acknowledged statuses only after WaitCurrent.
 type laggingAuctions struct {
 	acknowledged, visible map[network.Round]auction.Status
-	err                   error
+	err, keyError         error
+	isKeyErased           bool
 }
 
 func (a *laggingAuctions) WaitCurrent(context.Context) error {
@@ -29,7 +30,9 @@ func (a *laggingAuctions) WaitCurrent(context.Context) error {
 	return a.err
 }
 
-func (*laggingAuctions) CheckKey(*auction.Auction) error { return nil }
+func (a *laggingAuctions) CheckKey(*auction.Auction) error { return a.keyError }
+
+func (a *laggingAuctions) IsKeyErased(*auction.Auction) bool { return a.isKeyErased }
 
 func (a *laggingAuctions) FindByKey(key network.Round) *auction.Auction {
 	status, found := a.visible[key]
@@ -82,4 +85,23 @@ func TestBidOfAnAuctionNeedsItsCurrentStateAndNoSchedule(t *testing.T) {
 	_, err = admitter.SubmitBids(t.Context(), netip.Prefix{}, [][]byte{first})
 	require.ErrorIs(t, err, ErrNothingStored)
 	requireVerdicts(t, admitter, [][]byte{forRound}, stored)
+}
+
+func TestBidIsRefusedForGoodOnlyOnceTheLossOfItsKeyIsFinal(t *testing.T) {
+	const closingRound = 1000
+	cluster := bidlogtest.NewCluster(t)
+	trader := cluster.EnrollTrader("trader", 0)
+	cluster.CloseRounds(4, 3)
+	admitter, _, _ := newAdmitter(t, cluster)
+	auctions := &laggingAuctions{acknowledged: map[network.Round]auction.Status{setkey.Make(1, closingRound): auction.StatusScheduled}}
+	admitter.Auctions = auctions
+	sealBid := func() []byte {
+		return cluster.Seal(cluster.NewAuctionSealer(1, closingRound).Encapsulate(trader), bid.NewID(), nil).Sealed.Bytes()
+	}
+	earlier, later := sealBid(), sealBid()
+	requireVerdicts(t, admitter, [][]byte{earlier}, stored)
+	auctions.isKeyErased = true
+	requireVerdicts(t, admitter, [][]byte{earlier, later}, stored, bidlog.VerdictAuctionHalted)
+	auctions.keyError = auction.ErrKeyLost
+	requireVerdicts(t, admitter, [][]byte{earlier, later}, stored, bidlog.VerdictAuctionCancelled)
 }

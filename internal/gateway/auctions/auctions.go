@@ -59,6 +59,12 @@ func (c *Catalog) CheckKey(found *auction.Auction) (err error) {
 	return err
 }
 
+// IsKeyErased is auction.State.IsKeyErased. It is also true if CheckKey fails.
+func (c *Catalog) IsKeyErased(found *auction.Auction) (isErased bool) {
+	c.log.View(func(state *auction.State) { isErased = state.IsKeyErased(found) })
+	return isErased
+}
+
 // GetLastRecordRound returns the round in which found, a result of this catalog, was last changed or locked.
 func (c *Catalog) GetLastRecordRound(found *auction.Auction) network.Round {
 	return c.log.ReadRecord(found.RecordIndexes[len(found.RecordIndexes)-1]).Round

@@ -46,7 +46,7 @@ func TestInterruptedTakeoverIsApprovedAlthoughTheReplacedCommitteeIsReachable(t 
 	assert.NoError(t, err)
 	assert.Equal(t, digest, approved)
 	log.View(func(state *auction.State) {
-		assert.True(t, state.IsKeyLost(state.FindAuction(source.Chain.MarketID, "pending")))
+		assert.True(t, state.IsKeyErased(state.FindAuction(source.Chain.MarketID, "pending")))
 	})
 	_, err = log.approveTakeover(0, 1)
 	require.ErrorContains(t, err, "take_over_auctions is 0")

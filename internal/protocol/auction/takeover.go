@@ -64,12 +64,13 @@ func (s *State) NeedsOtherKeypers(roster *network.Roster) bool {
 
 // IsKeyLost reports whether a Takeover has given up the key of a pending auction. It is locked as usual, but never opens.
 func (s *State) IsKeyLost(pending *Auction) bool {
-	if !pending.IsPending() {
-		return false
-	}
-	// Substitute votes erase the key's sharing one record before the Takeover drops the key.
-	key := s.keyring.findKey(pending.PublicKey)
-	return key.isDropped || s.IsErased(key.Sharing.Record.Epoch)
+	return pending.IsPending() && s.keyring.findKey(pending.PublicKey).isDropped
+}
+
+// IsKeyErased reports whether the newest sharing of a pending auction's key is erased. Unlike IsKeyLost, that is not final:
+// substitute votes erase it before the Takeover's record, and a resharing that was endorsed earlier can still precede that record.
+func (s *State) IsKeyErased(pending *Auction) bool {
+	return pending.IsPending() && s.IsErased(s.keyring.findKey(pending.PublicKey).Sharing.Record.Epoch)
 }
 
 // AddTakeover adds takeover as the record's only operation. Only its keypers vote on that record.
