@@ -72,8 +72,8 @@ The host withheld 140 to 245 CPU-seconds in three of the eight runs. Niceness is
 284 and 299 bids were too late with it, and 680 and 1,258 without. The second worst release after a restart took 56 to 111 ms with it, and 57 to 127 without.
 
 **Wrong guess.** We expected bids of distant rounds to be shed in short stalls. But the median refusal came 300 to 600 ms after the last moment at which the generator sends a bid of that round.
-With the fixes, over 80% are bids that miss their cutoff while the cores have no idle time. They are shed unchecked, and are `TOO_LATE` only if their round has closed, and then only 32 of a request.
-We left that limit: it keeps a forged bid from showing whether its ID is in use. `admission.TestBidsThatBusyCoresDelayPastTheirCloseAreRefusedAsOverloaded` is an expected failure that shows it.
+With the fixes, over 80% are bids that miss their cutoff while the cores have no idle time. They are shed unchecked, and were `TOO_LATE` only if their round had closed, and then only 32 of a request.
+That limit has since been [removed](late-bids-refused-as-overloaded.md).
 
 Two forms between niceness and `SCHED_BATCH` were tried, in two alternating runs each. The host was contended, so they decide nothing, and neither was kept.
 

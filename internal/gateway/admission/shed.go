@@ -14,9 +14,9 @@ const (
 	// maxCatchUpWait bounds a refusal's wait for entries, which arrive on the very link that may be too slow.
 	// The client then asks another gateway. The leader needs only heartbeats to catch up.
 	maxCatchUpWait = 500 * time.Millisecond
-	// maxFinalVerdicts bounds the signatures that a shed request costs. Further bids of closed rounds stay overloaded.
-	// It counts every such bid, or the verdict on a forged one would show whether its ID is in use.
-	maxFinalVerdicts = 32
+	// maxTraderConflicts bounds the signature checks that one trader's bids cost in a shed request.
+	// After that many valid bids with a used ID, its further bids of closed rounds stay overloaded.
+	maxTraderConflicts = 32
 	// A batch of minOverloadRequests requests can show an overload although it is not full, because a request costs as much as several bids.
 	minOverloadRequests = 16
 	// Input that waits for longer than maxInputDelay shows a lack of idle time a second before the headroom does.
@@ -104,20 +104,25 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 	if err := a.statuses.readCurrent(ctx, read, catchUpTimeout); err != nil {
 		return err
 	}
-	finalVerdictCount := 0
+	// Only valid signatures count, or the other verdicts would show whether a forged bid's ID is in use.
+	conflictCounts, forgedTraders := map[network.Identity]int{}, map[network.Identity]bool{}
 	for i, status := range read.statuses {
-		key, progress := shed[i].GetSetKey(), read.progress
+		key, trader, progress := shed[i].GetSetKey(), shed[i].Sealed.Trader, read.progress
 		isClosed := progress.ExpiredThrough < key && progress.IsClosed(key) && status.Verdict != bidlog.VerdictExpired
 		switch {
 		case status.Verdict == bidlog.VerdictDuplicate, status.Verdict == bidlog.VerdictUnreadable:
 			shed[i].Verdict = status.Verdict
-		case isClosed && finalVerdictCount < maxFinalVerdicts:
+		case isClosed && conflictCounts[trader] < maxTraderConflicts:
 			// A final verdict ends the retries of a client that has another copy unanswered.
-			finalVerdictCount++
 			verdict := bidlog.VerdictTooLate
-			// Only its trader may learn that an ID is in use.
-			if status.Verdict == bidlog.VerdictIDConflict && shed[i].Sealed.VerifySignature(shed[i].GetSigningID(a.Chain.MarketID)) == nil {
-				verdict = bidlog.VerdictIDConflict
+			// Only its trader may learn that an ID is in use. One invalid signature ends the checks of that trader's bids.
+			if status.Verdict == bidlog.VerdictIDConflict && !forgedTraders[trader] {
+				if shed[i].Sealed.VerifySignature(shed[i].GetSigningID(a.Chain.MarketID)) == nil {
+					verdict = bidlog.VerdictIDConflict
+					conflictCounts[trader]++
+				} else {
+					forgedTraders[trader] = true
+				}
 			}
 			shed[i].Verdict, shed[i].Explanation = verdict, shed[i].explainVerdict(verdict)
 		default:

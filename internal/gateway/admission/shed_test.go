@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -92,4 +93,42 @@ func TestShedRequestsThatShareAReadGetTheirOwnVerdicts(t *testing.T) {
 			require.Equal(t, expected[i/bidsPerVerdict], outcome.Verdict, "bid %d", i)
 		}
 	})
+}
+
+// This models the refusals of scenarios/quorum-outage-extensions.toml: busy cores have delayed a request past its round's close.
+func TestBidsThatBusyCoresDelayPastTheirCloseAreTooLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := bidlogtest.NewCluster(t)
+		trader := cluster.EnrollTrader("trader", 0)
+		cluster.CloseRounds(4, 3)
+		admitter, replica, _ := newAdmitter(t, cluster)
+		replica.CatchUp()
+		admitter.GetTiming = func() Timing { return Timing{CutoffRound: 4, UntilCutoff: time.Second} }
+		admitter.GetInputDelay = func() time.Duration { return 2 * maxInputDelay }
+		bids := getBytes(cluster.SealMany(cluster.NewSealer(4).Encapsulate(trader), fullBatchBids)...)
+		requireVerdicts(t, admitter, bids, slices.Repeat([]bidlog.Verdict{bidlog.VerdictTooLate}, len(bids))...)
+	})
+}
+
+// The forged bids have the ID of a stored bid or an unused one. No verdict of their request may differ between the two.
+func TestShedRequestDoesNotShowWhetherAForgedIDIsInUse(t *testing.T) {
+	const forgedCount = 2 * maxTraderConflicts
+	for name, isInUse := range map[string]bool{"used ID": true, "unused ID": false} {
+		t.Run(name, func(t *testing.T) {
+			admitter, cluster, bids := newRegionalAdmitter(t, nil, 3)
+			cluster.Transmit = nil
+			forger := cluster.NewSealer(50).Encapsulate(cluster.EnrollTrader("forger", 0))
+			cluster.Submit(bids[0], cluster.Seal(forger, bid.ID{1}, nil))
+			cluster.CloseRounds(50, 0)
+			id := bids[1].Sealed.ID
+			if isInUse {
+				id = bids[0].Sealed.ID
+			}
+			forged := slices.Clone(cluster.Seal(cluster.NewSealer(50).Encapsulate(cluster.DeriveKey("trader")), id, nil).Sealed.Bytes())
+			forged[len(forged)-1] ^= 1
+			request := append(slices.Repeat([][]byte{forged}, forgedCount), getBytes(bids[2], cluster.Seal(forger, bid.ID{1}, []byte("other content")))...)
+			admitter.queue.weight = 2 * sharedQueueWeight
+			requireVerdicts(t, admitter, request, append(slices.Repeat([]bidlog.Verdict{bidlog.VerdictTooLate}, forgedCount+1), bidlog.VerdictIDConflict)...)
+		})
+	}
 }

@@ -272,7 +272,7 @@ func TestShedBidOfAClosedRoundGetsAFinalVerdict(t *testing.T) {
 }
 
 func TestShedConflictIsNeverTooLate(t *testing.T) {
-	admitter, cluster, bids := newRegionalAdmitter(t, nil, maxFinalVerdicts+1)
+	admitter, cluster, bids := newRegionalAdmitter(t, nil, maxTraderConflicts+1)
 	cluster.Transmit = nil
 	cluster.Submit(bids...)
 	cluster.CloseRounds(50, 0)
@@ -281,7 +281,7 @@ func TestShedConflictIsNeverTooLate(t *testing.T) {
 		bids[index] = cluster.Seal(encapsulation, original.Sealed.ID, []byte("other content"))
 	}
 	admitter.queue.weight = 2 * sharedQueueWeight
-	expected := append(slices.Repeat([]bidlog.Verdict{bidlog.VerdictIDConflict}, maxFinalVerdicts), bidlog.VerdictOverloaded)
+	expected := append(slices.Repeat([]bidlog.Verdict{bidlog.VerdictIDConflict}, maxTraderConflicts), bidlog.VerdictOverloaded)
 	requireVerdicts(t, admitter, getBytes(bids...), expected...)
 }
 
