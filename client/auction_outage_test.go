@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"sync"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -66,9 +65,7 @@ func TestPendingAuctionsDoNotBlockALockedOneWithoutALeader(t *testing.T) {
 	require.Equal(t, proof.AuctionLocked, locked.Status)
 
 	startOpening(pendingCount - 1)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err = m.client.GetAuction(ctx, "bridge") // OpenAuction starts with this call.
+	_, err = m.client.GetAuction(devnettest.NewContext(t), "bridge") // OpenAuction starts with this call.
 	require.NoError(t, err)
 
 	// Further ones wait for their turn, and block no other either.

@@ -108,7 +108,7 @@ type endpointPool struct {
 }
 
 func newEndpointPool(getChain func() *network.Chain, options Options) *endpointPool {
-	return &endpointPool{getChain: getChain, httpClient: newHTTPClient(options), endpoints: map[network.Member]*endpoint{}}
+	return &endpointPool{getChain: getChain, httpClient: newHTTPClient(getChain().ID, options), endpoints: map[network.Member]*endpoint{}}
 }
 
 func (p *endpointPool) getEndpoint(member network.Member) *endpoint {

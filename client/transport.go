@@ -13,7 +13,9 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/dialer"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/networkmark"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
@@ -29,6 +31,8 @@ const (
 // leads to a node on loopback, which is known to speak HTTP/2. One http.Transport cannot do both.
 type schemeTransport struct {
 	secure, plain *http.Transport
+	// networkID is in hex.
+	networkID string
 	// acceptHeaders are set to "true" in each request.
 	acceptHeaders []string
 	backlog       *uplinkBacklog
@@ -50,7 +54,7 @@ func newDefaultDial() func(ctx context.Context, protocol, address string) (net.C
 }
 
 // newHTTPClient requires options.Dial.
-func newHTTPClient(options Options) *http.Client {
+func newHTTPClient(networkID network.Hash, options Options) *http.Client {
 	if options.Proxy == nil {
 		options.Proxy = http.ProxyFromEnvironment
 	}
@@ -77,7 +81,7 @@ func newHTTPClient(options Options) *http.Client {
 			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: maxPingTimeout},
 		}
 	}
-	transport := &schemeTransport{secure: newTransport(), plain: newTransport(), backlog: backlog}
+	transport := &schemeTransport{secure: newTransport(), plain: newTransport(), networkID: networkID.String(), backlog: backlog}
 	if options.AcceptIncomplete {
 		transport.acceptHeaders = append(transport.acceptHeaders, tuvalov1.AcceptIncompleteHeader)
 	}
@@ -124,6 +128,9 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	}
 	if err != nil || t.isPinned {
 		return response, err
+	}
+	if err := networkmark.CheckResponse(t.networkID, response); err != nil {
+		return nil, markInvalid(err)
 	}
 	return proxyerror.FilterResponse(response)
 }

@@ -56,7 +56,7 @@ func TestCallLeavesSilentlyDroppedConnections(t *testing.T) {
 			fetchStatus := func(ctx context.Context, node *endpoint) (any, error) {
 				return node.node.GetStatus(ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{}))
 			}
-			nodes := newEndpointPool(nil, options).orderGroups([][]network.Member{members})
+			nodes := newEndpointPool(func() *network.Chain { return new(network.Chain) }, options).orderGroups([][]network.Member{members})
 			for _, node := range nodes {
 				_, err := fetchStatus(t.Context(), node)
 				require.NoError(t, err)
@@ -80,7 +80,7 @@ func TestBusyClientLeavesASilentlyDroppedConnection(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	var generation atomic.Int32
-	httpClient := newHTTPClient(Options{
+	httpClient := newHTTPClient(network.Hash{}, Options{
 		TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -132,7 +132,7 @@ func TestPingTimeoutAllowsForASlowLink(t *testing.T) {
 			server.StartTLS()
 			defer server.Close()
 			var delay, dialCount atomic.Int64
-			httpClient := newHTTPClient(Options{
+			httpClient := newHTTPClient(network.Hash{}, Options{
 				TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
 				Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 					dialCount.Add(1)

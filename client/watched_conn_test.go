@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 func TestEarlierDelayDoesNotExtendThePingTimeout(t *testing.T) {
@@ -34,7 +35,7 @@ func TestEarlierDelayDoesNotExtendThePingTimeout(t *testing.T) {
 				go server.Serve(listener) //nolint:errcheck // It ends with ErrServerClosed.
 				defer server.Close()
 				var generation atomic.Int32
-				httpClient := newHTTPClient(Options{Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+				httpClient := newHTTPClient(network.Hash{}, Options{Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
 					wakeup.Sleep(ctx, delays.handshake+usualDelay)
 					conn, err := listener.dial(ctx, protocol, address)
 					return droppableConn{conn, generation.Load(), &generation}, err
@@ -80,7 +81,7 @@ func startDroppableLink(t *testing.T) *droppableLink {
 	go server.Serve(listener) //nolint:errcheck // It ends with ErrServerClosed.
 	t.Cleanup(func() { _ = server.Close() })
 	link := &droppableLink{t: t}
-	link.client = newHTTPClient(Options{Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+	link.client = newHTTPClient(network.Hash{}, Options{Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
 		wakeup.Sleep(ctx, time.Millisecond)
 		conn, err := listener.dial(ctx, protocol, address)
 		return droppableConn{conn, link.generation.Load(), &link.generation}, err

@@ -17,7 +17,6 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
@@ -33,9 +32,12 @@ func (d *deployment) requireKeyLost(command string) {
 	require.ErrorContains(d, err, "auction key lost")
 }
 
+// handoverRecordCount counts the first sharing, the creation and the lock of one auction, and the new committee's sharing.
+const handoverRecordCount = 4
+
 // loseEarlierRelease returns once the auction "later" is due. Only the removed keyper had a share of the earlier auction's key,
-// so its release cannot be computed again.
-func (d *deployment) loseEarlierRelease(nodes map[network.Role][]*operatedNode, recoveryFlags string) {
+// so its release cannot be computed again. The release is lost once the auction log has recordCount records.
+func (d *deployment) loseEarlierRelease(nodes map[network.Role][]*operatedNode, recordCount int, recoveryFlags string) {
 	removed, gateway := nodes[network.RoleKeyper], nodes[network.RoleGateway][0]
 	d.createNearAuction("earlier")
 	d.runCommand("auction open earlier --key exchange.key %s", networkFlags)
@@ -43,6 +45,9 @@ func (d *deployment) loseEarlierRelease(nodes map[network.Role][]*operatedNode, 
 	d.startNodes(added)
 	d.changeRoster(formatReplacement(removed, []*operatedNode{added}), listKeyDirectories(removed...)...)
 	d.waitForReadiness("the node is retired", removed...)
+	wait.Until(d, wait.NewCheck("the auction log's records", func() bool {
+		return d.fetchGauge(nodes[network.RoleRegistry][0], "tuvalo_auction_log_index") >= recordCount
+	}))
 	stopNodes(removed...)
 	// The restart drops any release that the registry has relayed.
 	stopNodes(nodes[network.RoleRegistry]...)
@@ -62,7 +67,7 @@ func (d *deployment) loseEarlierRelease(nodes map[network.Role][]*operatedNode, 
 func TestAuctionKeyIsReleasedAfterTheReleaseOfAnEarlierOneIsLost(t *testing.T) {
 	selectKnownBug(t)
 	d := newDeployment(t)
-	d.loseEarlierRelease(d.foundNetwork(singleNodes), "")
+	d.loseEarlierRelease(d.foundNetwork(singleNodes), handoverRecordCount+1, "") // The further record is the erasure.
 	d.runCommand("auction open later --accept-incomplete --key exchange.key %s", networkFlags)
 	d.requireKeyLost("auction open earlier --accept-incomplete --key exchange.key")
 	d.requireKeyLost("auction get earlier")
@@ -76,7 +81,7 @@ func TestKnownBugLostReleaseBeforeTheFirstErasureStopsLaterAuctions(t *testing.T
 	stopNodes(nodes[network.RoleRegistry]...)
 	nodes[network.RoleRegistry] = nodes[network.RoleRegistry][:2]
 	d.startNodes(nodes[network.RoleRegistry]...)
-	d.loseEarlierRelease(nodes, "--ignore-unreachable")
+	d.loseEarlierRelease(nodes, handoverRecordCount, "--ignore-unreachable")
 	expectError(t, "a release that is lost before the auction log's first erasure stops later auctions",
 		d.tryStalledCommand("", "auction open later --accept-incomplete --key exchange.key"))
 }
@@ -104,7 +109,7 @@ func TestRemovedKeyperSignsTheAuctionKeyThatItHasMissed(t *testing.T) {
 	d.startNodes(removed...)
 	d.waitForReadiness("the node is retired", removed...)
 
-	httpClient := node.NewPublicClient(node.NewEnvironment().Dial)
+	httpClient := d.newPublicClient()
 	defer httpClient.CloseIdleConnections()
 	response, err := tuvalov1connect.NewAuctionProofServiceClient(httpClient, "https://"+gateway.Config.PublicListen).GetAuctionProof(
 		d.ctx, connect.NewRequest(&tuvalov1.GetAuctionProofRequest{LockNumber: 1}))
@@ -231,7 +236,7 @@ func TestClientSuppliesAnAuctionKeyToAGatewayThatIsCutOff(t *testing.T) {
 	d, keyper := &deployment{TB: t, ctx: ctx, directory: cluster.Directory}, cluster.GetNodes(network.RoleKeyper)[0]
 	cluster.StartNodes()
 	for _, name := range []string{"earlier", "later"} {
-		d.runCommand("auction create %s --close +8 --open +64 --key exchange.key %s", name, networkFlags)
+		d.createAuctionInTime(name, "--close +8 --open +64")
 	}
 	connection, _ := devnettest.Connect(t, cluster.Cluster)
 	later, err := connection.GetAuction(ctx, "later")

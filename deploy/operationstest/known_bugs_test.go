@@ -62,11 +62,16 @@ func expectError(t *testing.T, description string, err error) {
 	knownbug.ExpectFailure(t, description, func(t require.TestingT) { require.NoError(t, err) })
 }
 
-// createNearAuction creates an auction that opens in 14 s. On a slow machine its change deadline can pass before the creation.
+// createNearAuction creates an auction that opens in 14 s.
 func (d *deployment) createNearAuction(name string) proof.Auction {
+	return d.createAuctionInTime(name, "--close +56")
+}
+
+// createAuctionInTime repeats the creation, because on a slow machine the relative rounds in flags can pass first.
+func (d *deployment) createAuctionInTime(name, flags string) proof.Auction {
 	var output []byte
 	wait.Until(d, func() (err error) {
-		output, err = d.tryCommand("", fmt.Sprintf("auction create %s --close +56 --key exchange.key --json %s", name, networkFlags))
+		output, err = d.tryCommand("", fmt.Sprintf("auction create %s %s --key exchange.key --json %s", name, flags, networkFlags))
 		return err
 	})
 	return decodeLines[proof.Auction](d, output)[0]

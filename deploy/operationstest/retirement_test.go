@@ -2,6 +2,7 @@ package operationstest_test
 
 import (
 	"errors"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -95,8 +96,14 @@ func TestProofVersion2BatchesOnlyNewRoundsAndIsHandedOver(t *testing.T) {
 	d.runCommand("proof verify proof.json --network network.json")
 }
 
+func (d *deployment) newPublicClient() *http.Client {
+	genesis, err := network.LoadGenesis(d.join("network.json"))
+	require.NoError(d, err)
+	return node.NewPublicClient(genesis.ComputeID(), node.NewEnvironment().Dial)
+}
+
 func (d *deployment) fetchProof(gateway *operatedNode, round uint64) *tuvalov1.Proof {
-	httpClient := node.NewPublicClient(node.NewEnvironment().Dial)
+	httpClient := d.newPublicClient()
 	defer httpClient.CloseIdleConnections()
 	response, err := tuvalov1connect.NewProofServiceClient(httpClient, "https://"+gateway.Config.PublicListen).GetProofs(
 		d.Context(), connect.NewRequest(&tuvalov1.GetProofsRequest{FirstRound: round, IncludeLaterAttestations: true}))

@@ -64,7 +64,8 @@ func (g *gateway) newLockProofSource() consistency.ProofSource {
 func (g *gateway) newRemoteProofs(releaser *releasedriver.Releaser, fetch archive.FetchFunc) *archive.Remote {
 	series := releaser.GetSeries()
 	return &archive.Remote{
-		Releases: releaser, Rosters: g.follower, Client: node.NewPublicClient(g.runtime.Env.Dial), Fetch: fetch, Schedule: series, BatchSize: series.BatchSize,
+		Releases: releaser, Rosters: g.follower, Client: node.NewPublicClient(g.runtime.Chain.ID, g.runtime.Env.Dial),
+		Fetch: fetch, Schedule: series, BatchSize: series.BatchSize,
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/loglimit"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/networkmark"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/rawtcp"
@@ -105,7 +106,7 @@ func (r *Runtime) addHTTPServer(name, address string, handler http.Handler, tlsC
 	limited, connections := limitRequests(handler, newPool), newPool("connections", int64(maxConnections))
 	limited.exemptConnections = fairshare.NewQuota(int64(maxExemptConnections))
 	r.Go(name, func(ctx context.Context) error {
-		return serveHTTP(ctx, listener, proxyerror.MarkResponses(limited), connections, tlsConfig, r.Log)
+		return serveHTTP(ctx, listener, proxyerror.MarkResponses(networkmark.MarkResponses(r.Chain.ID, limited)), connections, tlsConfig, r.Log)
 	})
 	return nil
 }

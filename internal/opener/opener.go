@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) error {
 	server.Handler = proxyerror.MarkResponses(access.authorizeRequests(mux))
 	if config.Dial != nil {
 		group.Go(func() error {
-			access.authority.run(ctx, node.NewPublicClient(config.Dial))
+			access.authority.run(ctx, node.NewPublicClient(access.networkID, config.Dial))
 			return nil
 		})
 	}

@@ -92,7 +92,7 @@ func TestRemoteSharesACallThatOutlivesItsFirstCaller(t *testing.T) {
 func TestRemoteBoundsItsDialsToUnreachableGateways(t *testing.T) {
 	runWithRemote(t, func(t *testing.T, remote *Remote) {
 		var dialCount atomic.Int64
-		remote.Client = node.NewPublicClient(func(ctx context.Context, _ string) (net.Conn, error) {
+		remote.Client = node.NewPublicClient(network.Hash{}, func(ctx context.Context, _ string) (net.Conn, error) {
 			dialCount.Add(1)
 			defer dialCount.Add(-1)
 			const kernelTimeout = 127 * time.Second

@@ -55,7 +55,7 @@ func (s retirementService) GetErasure(
 }
 
 func (f *Follower) runRetirementCheck(ctx context.Context) error {
-	client := node.NewPublicClient(f.config.Dial)
+	client := node.NewPublicClient(f.GetChain().ID, f.config.Dial)
 	client.Timeout = retirementCheckTimeout
 	defer client.CloseIdleConnections()
 	startedAt, attemptCount := time.Now(), 0

@@ -116,7 +116,7 @@ func (h *handover) run(ctx context.Context, call handoverCall) error {
 			return nil
 		}
 	}
-	client := node.NewPublicClient(h.config.Dial)
+	client := node.NewPublicClient(follower.GetChain().ID, h.config.Dial)
 	client.Timeout = handoverTimeout
 	defer client.CloseIdleConnections()
 	request := &peerpb.HandOverAttestationsRequest{Keyper: h.config.Self[:]}

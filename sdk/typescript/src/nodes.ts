@@ -12,6 +12,7 @@ import { AuctionProofService } from "./generated/tuvalo/v1/auction_proof_pb.js";
 import { BidService, ProofService } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Member } from "./generated/tuvalo/v1/network_pb.js";
 import { NodeService, RoundService, ScheduleService } from "./generated/tuvalo/v1/node_pb.js";
+import { checkNetwork } from "./network-mark.js";
 import { PollScheduler } from "./polls.js";
 import { filterResponse } from "./proxy-errors.js";
 import type { Role } from "./roster.js";
@@ -148,9 +149,10 @@ export class NodePool {
     this.#fetch = async (input, init, beforeUpload) => {
       // A node must not be able to send a request elsewhere. With "error", Node's own fetch ignores the abort of a response after a garbage collection.
       const options: RequestInit = { ...init, redirect: "manual" };
-      if (!customFetch) return filterResponse(await defaultFetch(input, options, beforeUpload));
-      beforeUpload?.();
-      return filterResponse(await customFetch(input, options));
+      if (customFetch) beforeUpload?.();
+      const response = await (customFetch ? customFetch(input, options) : defaultFetch(input, options, beforeUpload));
+      checkNetwork(response, chain);
+      return filterResponse(response);
     };
   }
 

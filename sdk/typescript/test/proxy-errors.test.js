@@ -28,3 +28,16 @@ test("an empty success does not show that a gateway has the bid", async () => {
   });
   assert.deepEqual([await submitBid(nodes, () => requestCount > 0, 10_000), requestCount], ["too_late", 1]);
 });
+
+for (const status of [200, 404]) {
+  test(`a response with the status ${status} from a node of another network is retried`, async () => {
+    let requestCount = 0;
+    const nodes = createPool("http://127.0.0.1", async (url) => {
+      const isForeign = url.endsWith("/GetRound") && ++requestCount === 1;
+      const headers = { "Content-Type": "application/proto", "Tuvalo-Node": "true", "Tuvalo-Network": (isForeign ? "01" : "00").repeat(32) };
+      return isForeign && status !== 200 ? Response.json({ code: "not_found" }, { status, headers }) : new Response("", { headers });
+    });
+    await new Scope().setTimeout(60_000).run((scope) => nodes.call(scope, { roles: ["gateways"] }, (gateway, signal) => gateway.rounds.getRound({}, { signal })));
+    assert.equal(requestCount, 2);
+  });
+}

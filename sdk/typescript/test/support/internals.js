@@ -6,7 +6,7 @@ import { Submitter } from "../../dist/submit.js";
 
 export function createPool(url, send) {
   const roster = { version: 0n, gateways: [{ name: "gateway", url }], registries: [], keypers: [], markets: [] };
-  return new NodePool({ genesis: { periodMs: 1000 }, getGateways: () => roster.gateways, getLatestRoster: () => roster, getRoster: () => roster }, send);
+  return new NodePool({ genesis: { periodMs: 1000, networkId: new Uint8Array(32) }, getGateways: () => roster.gateways, getLatestRoster: () => roster, getRoster: () => roster }, send);
 }
 
 /** Resolves to the reason of the refusal, or to the name of another error. */

@@ -1,0 +1,23 @@
+# Unreliable tests of the clients and the tools
+
+CI refused a whole round of work for one test that fails rarely. So a model read the newest tests of the clients, the command line and the operator's procedures for races,
+and repeated them while it suspended their processes for 0.5 to 2 s at random.
+
+## Ports
+
+A devnet holds its block of 64 ports until it stops. Three tests went on after that, when any other test could take the block.
+
+| Test | Change |
+|---|---|
+| `TestVerifierDoesNotResolveAMarketsNameByTheNetworkFile` | It stops the nodes, and keeps the devnet. Its failure was also [a bug](bugs/node-of-another-network.md) |
+| `TestScripts/devnet`, which kills a devnet and resumes it | A new devnet skips a block with a busy port, and the script holds one |
+| `TestResumeNamesABusyPort` | Its busy port now has that effect |
+
+## Time
+
+| Test | Race | Change |
+|---|---|---|
+| `TestScripts/demo` | [A bug of the demo](bugs/demo-on-a-slow-machine.md) | It forces the pause |
+| `TestPendingAuctionsDoNotBlockALockedOneWithoutALeader` | A timeout of 2 s, from its time as an expected failure | The usual timeout |
+| `TestClientSuppliesAnAuctionKeyToAGatewayThatIsCutOff` | Its auctions close 2 s after their creation begins | It repeats a refused creation |
+| `TestAuctionKeyIsReleasedAfterTheReleaseOfAnEarlierOneIsLost` | A wipe before the erasure's record would reach a known bug | It waits for the record |
