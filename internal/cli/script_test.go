@@ -1,13 +1,17 @@
 package cli_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -23,7 +27,7 @@ func TestMain(m *testing.M) {
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{Dir: "testdata", RequireExplicitExec: true, Cmds: map[string]func(*testscript.TestScript, bool, []string){
 		"wait-until": waitUntil, "read-field": readField, "read-node": readNode, "kill-node": killNode, "start-node": startNode,
-		"replace-text": replaceText, "reserve-addresses": reserveAddresses,
+		"replace-text": replaceText, "reserve-addresses": reserveAddresses, "hold-ports": holdPorts, "exec-with-pause": execWithPause,
 	}})
 }
 
@@ -108,6 +112,34 @@ func startNode(script *testscript.TestScript, _ bool, arguments []string) {
 		_ = command.Process.Kill()
 		_ = command.Wait()
 	})
+}
+
+// hold-ports keeps other devnets out of the block of 64 ports that the script's devnet uses, also while that is stopped.
+func holdPorts(script *testscript.TestScript, _ bool, _ []string) {
+	address := netip.MustParseAddrPort(strings.TrimPrefix(findNode(script, "keyper-0").URL, "http://"))
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(address.Addr(), address.Port()|63).String())
+	script.Check(err)
+	script.Defer(func() { listener.Close() })
+}
+
+// exec-with-pause TEXT COMMAND... runs the command, and suspends it for 4 s at the first line of its standard error that has the text.
+func execWithPause(script *testscript.TestScript, _ bool, arguments []string) {
+	command := exec.Command(arguments[1], arguments[2:]...)
+	command.Stdout = script.Stdout()
+	command.Env = append(os.Environ(), "TMPDIR="+script.Getenv("TMPDIR"), "GOMAXPROCS="+script.Getenv("GOMAXPROCS"))
+	errorOutput, err := command.StderrPipe()
+	script.Check(err)
+	script.Check(command.Start())
+	for lines, hasPaused := bufio.NewScanner(errorOutput), false; lines.Scan(); {
+		if !hasPaused && strings.Contains(lines.Text(), arguments[0]) {
+			script.Check(command.Process.Signal(syscall.SIGSTOP))
+			time.Sleep(4 * time.Second)
+			script.Check(command.Process.Signal(syscall.SIGCONT))
+			hasPaused = true
+		}
+		fmt.Fprintln(script.Stderr(), lines.Text())
+	}
+	script.Check(command.Wait())
 }
 
 // replace-text SOURCE DESTINATION OLD NEW copies a file and replaces the first OLD, which must occur.

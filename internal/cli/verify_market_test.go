@@ -25,7 +25,9 @@ func TestVerifierDoesNotResolveAMarketsNameByTheNetworkFile(t *testing.T) {
 	requireStatus(0, "round export +1 --market power -o round.jsonl --key exchange.key --timeout 1m")
 	requireStatus(0, "verify round.jsonl --market power")
 
-	require.NoError(t, cluster.Stop())
+	for _, node := range cluster.GetNodes() {
+		node.Stop() // Unlike cluster.Stop, this keeps the ports reserved.
+	}
 	requireStatus(0, "verify round.jsonl --market "+network.NewChain(cluster.Genesis).SelectMarket("power").MarketID.String())
 	require.Contains(t, requireStatus(1, "verify round.jsonl --market power"), `look up market "power"`)
 }

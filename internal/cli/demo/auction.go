@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -88,18 +89,29 @@ func (d *demo) settlePrices(bids []client.OpenedBid, prices map[network.Hash]uin
 	return sale, nil
 }
 
-// runAuction seals a random price per trader, calls afterBidding, then opens, settles and proves the round.
-func (d *demo) runAuction(ctx context.Context, round network.Round, afterBidding func()) (Auction, error) {
-	entry, err := d.client.GetScheduleEntry(ctx, round)
+// collectBids stores a random price per trader in one round after epoch. If that closes first, all bid again in a later one.
+func (d *demo) collectBids(ctx context.Context, epoch network.Epoch) (network.Round, map[network.Hash]uint64, error) {
+	for offset := uint64(biddingRounds); ; offset = min(2*offset, maxBiddingRounds) {
+		round, roundEpoch, err := d.findRoundOfLaterEpoch(ctx, epoch, offset)
+		if err != nil {
+			return 0, nil, err
+		}
+		d.printf("  Traders seal bids to round %d under the key of epoch %d. Nobody can read them before %s.", round, roundEpoch, d.formatTriggerTime(round))
+		prices := map[network.Hash]uint64{}
+		seal := func(ctx context.Context, trader ed25519.PrivateKey, payload []byte) (*bid.Sealed, error) {
+			return d.client.Seal(ctx, trader, round, payload)
+		}
+		if err := d.submitPrices(ctx, d.traders, seal, prices); !errors.Is(err, client.ErrTooLate) {
+			return round, prices, err
+		}
+		d.printf("  This machine was too slow for round %d, so the auction starts again.", round)
+	}
+}
+
+// runAuction collects bids in a round after epoch, calls afterBidding, then opens, settles and proves the round.
+func (d *demo) runAuction(ctx context.Context, epoch network.Epoch, afterBidding func()) (Auction, error) {
+	round, prices, err := d.collectBids(ctx, epoch)
 	if err != nil {
-		return Auction{}, err
-	}
-	d.printf("  Traders seal bids to round %d under the key of epoch %d. Nobody can read them before %s.", round, entry.Assignment.Epoch, d.formatTriggerTime(round))
-	prices := map[network.Hash]uint64{}
-	seal := func(ctx context.Context, trader ed25519.PrivateKey, payload []byte) (*bid.Sealed, error) {
-		return d.client.Seal(ctx, trader, round, payload)
-	}
-	if err := d.submitPrices(ctx, d.traders, seal, prices); err != nil {
 		return Auction{}, err
 	}
 	afterBidding()

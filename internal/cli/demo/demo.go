@@ -24,7 +24,9 @@ const (
 	epochDuration  = 8 * time.Second
 	// biddingRounds leaves time to seal and submit on a slow machine.
 	biddingRounds = 3
-	demoTimeout   = 5 * time.Minute
+	// maxBiddingRounds is one epoch, which is as far as the schedule reaches.
+	maxBiddingRounds = 8
+	demoTimeout      = 5 * time.Minute
 )
 
 // Options configures Run.
@@ -127,21 +129,14 @@ func (d *demo) runAuctions(ctx context.Context) error {
 		return err
 	}
 
-	round, err := d.client.FindRoundAfter(ctx, biddingRounds)
-	if err != nil {
-		return err
-	}
 	d.printf("\nAuction 1: every keyper is up")
-	first, err := d.runAuction(ctx, round, func() {})
+	first, err := d.runAuction(ctx, 0, func() {})
 	if err != nil {
 		return err
 	}
 
-	if round, err = d.findRoundOfLaterEpoch(ctx, first.Epoch); err != nil {
-		return err
-	}
 	d.printf("\nAuction 2: the key changes, and keypers fail while the bids are sealed")
-	_, err = d.runAuction(ctx, round, func() {
+	_, err = d.runAuction(ctx, first.Epoch, func() {
 		stoppedKeypers := d.cluster.GetNodes(network.RoleKeyper)[roster.Threshold:]
 		for _, keyper := range stoppedKeypers {
 			keyper.Kill()
@@ -156,21 +151,21 @@ func (d *demo) runAuctions(ctx context.Context) error {
 	return d.openTender(ctx, tenderPrices)
 }
 
-// findRoundOfLaterEpoch returns the nearest round after epoch that leaves time for bidding.
-func (d *demo) findRoundOfLaterEpoch(ctx context.Context, epoch network.Epoch) (network.Round, error) {
+// findRoundOfLaterEpoch returns the nearest round after epoch that is at least offset rounds away, and its epoch.
+func (d *demo) findRoundOfLaterEpoch(ctx context.Context, epoch network.Epoch, offset uint64) (network.Round, network.Epoch, error) {
 	for {
-		round, err := d.client.FindRoundAfter(ctx, biddingRounds)
+		round, err := d.client.FindRoundAfter(ctx, offset)
 		for err == nil {
 			var entry *network.ScheduleEntry
 			if entry, err = d.client.GetScheduleEntry(ctx, round); err == nil {
 				if entry.Assignment.Epoch > epoch {
-					return round, nil
+					return round, entry.Assignment.Epoch, nil
 				}
 				round = entry.Assignment.LastRound + 1
 			}
 		}
 		if !errors.Is(err, client.ErrUnscheduled) {
-			return 0, err
+			return 0, 0, err
 		}
 		time.Sleep(100 * time.Millisecond) // The next DKG is still running.
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestConcurrentReservationsAreDisjoint(t *testing.T) {
@@ -34,6 +36,23 @@ func TestConcurrentReservationsAreDisjoint(t *testing.T) {
 		})
 	}
 	allocators.Wait()
+}
+
+func TestBlockWithABusyPortIsNotAllocated(t *testing.T) {
+	var stopped portReservation
+	address, err := stopped.allocateAddress()
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	defer listener.Close()
+	stopped.release()
+
+	block := int(netip.MustParseAddrPort(address).Port()) / portsPerBlock
+	next := portReservation{next: block * portsPerBlock}
+	defer next.release()
+	address, err = next.allocateAddress()
+	require.NoError(t, err)
+	require.NotEqual(t, block, int(netip.MustParseAddrPort(address).Port())/portsPerBlock)
 }
 
 func TestBlocksEndBelowTheEphemeralRange(t *testing.T) {

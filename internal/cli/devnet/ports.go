@@ -58,6 +58,21 @@ func (r *portReservation) lockBlock(first int) error {
 	return nil
 }
 
+// lockUnusedBlock reports whether it has locked the block. A block with a busy port belongs to a stopped devnet that may resume.
+func (r *portReservation) lockUnusedBlock(first int) bool {
+	if r.lockBlock(first) != nil {
+		return false
+	}
+	for port := first + 1; port < first+portsPerBlock; port++ {
+		if checkFree(formatAddress(port)) != nil {
+			r.locks[first].Close()
+			delete(r.locks, first)
+			return false
+		}
+	}
+	return true
+}
+
 // allocateAddress returns a free loopback address in a block that the devnet owns.
 func (r *portReservation) allocateAddress() (string, error) {
 	if r.next == 0 {
@@ -67,7 +82,7 @@ func (r *portReservation) allocateAddress() (string, error) {
 		port := firstPort + (r.next-firstPort)%(blockCount*portsPerBlock)
 		r.next = port + 1
 		if port%portsPerBlock == 0 {
-			if r.lockBlock(port) != nil {
+			if !r.lockUnusedBlock(port) {
 				r.next = port + portsPerBlock
 			}
 		} else if checkFree(formatAddress(port)) == nil {
