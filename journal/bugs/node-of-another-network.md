@@ -17,4 +17,4 @@ In the same test, `ListAuctions` returned the other network's empty list, and it
 
 **Cost.** A header of 78 bytes, which HTTP/2 sends once per connection. With the wrong network file, a call now ends at its timeout, with a message that names both networks, instead of at the first refusal.
 
-Tests: `client.TestNodeOfAnotherNetworkAnswersNoCall`, and two in the TypeScript SDK's `proxy-errors.test.js`. [The tests keep their ports](../unreliable-client-tests.md) now.
+Tests: `client.TestNodeOfAnotherNetworkAnswersNoCall`, and two in the TypeScript SDK's `proxy-errors.test.js`. [The tests keep their ports](unreliable-client-tests.md) now.

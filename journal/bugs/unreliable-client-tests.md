@@ -9,7 +9,7 @@ A devnet holds its block of 64 ports until it stops. Three tests went on after t
 
 | Test | Change |
 |---|---|
-| `TestVerifierDoesNotResolveAMarketsNameByTheNetworkFile` | It stops the nodes, and keeps the devnet. Its failure was also [a bug](bugs/node-of-another-network.md) |
+| `TestVerifierDoesNotResolveAMarketsNameByTheNetworkFile` | It stops the nodes, and keeps the devnet. Its failure was also [a bug](node-of-another-network.md) |
 | `TestScripts/devnet`, which kills a devnet and resumes it | A new devnet skips a block with a busy port, and the script holds one |
 | `TestResumeNamesABusyPort` | Its busy port now has that effect |
 
@@ -17,7 +17,7 @@ A devnet holds its block of 64 ports until it stops. Three tests went on after t
 
 | Test | Race | Change |
 |---|---|---|
-| `TestScripts/demo` | [A bug of the demo](bugs/demo-on-a-slow-machine.md) | It forces the pause |
+| `TestScripts/demo` | [A bug of the demo](demo-on-a-slow-machine.md) | It forces the pause |
 | `TestPendingAuctionsDoNotBlockALockedOneWithoutALeader` | A timeout of 2 s, from its time as an expected failure | The usual timeout |
 | `TestClientSuppliesAnAuctionKeyToAGatewayThatIsCutOff` | Its auctions close 2 s after their creation begins | It repeats a refused creation |
 | `TestAuctionKeyIsReleasedAfterTheReleaseOfAnEarlierOneIsLost` | A wipe before the erasure's record would reach a known bug | It waits for the record |
