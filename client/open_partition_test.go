@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -72,7 +73,7 @@ func TestGatewayOpensRoundsWhileCutOffFromTheKeypers(t *testing.T) {
 func TestRoundOpensIfOnlyTheClientReachesItsRelease(t *testing.T) {
 	t.Parallel()
 	ctx := devnettest.NewContext(t)
-	cluster, connection, _, round := submitToNewCluster(ctx, t)
+	cluster, connection, defaultExchange, round := submitToNewCluster(ctx, t)
 	// The round closes only once no node reaches the keypers.
 	accepting := check(client.Connect(ctx, cluster.Genesis, client.Options{AcceptUnwitnessed: true}))
 	defer accepting.Close()
@@ -88,4 +89,10 @@ func TestRoundOpensIfOnlyTheClientReachesItsRelease(t *testing.T) {
 	require.True(t, opened.Root.IsUnwitnessed)
 	require.Len(t, opened.Bids, 1)
 	require.Equal(t, "1250", string(opened.Bids[0].Payload))
+
+	deadline, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	_, err = defaultExchange.OpenRound(deadline, round)
+	knownbug.ExpectFailure(t, "by default, a released round does not open while no node reaches the keypers", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

@@ -112,6 +112,7 @@ func TestSession(t *testing.T) {
 		{"NoticesTheDeletionOfAnEarlierReleasesJournal", 1000, testDeletionOfEarlierJournal},
 		{"NoticesTheRestoreOfAnEarlierReleasesJournal", 1000, testRestoreOfEarlierJournal},
 		{"NoticesADeletionAfterOnlyRepeatedBids", 1000, testDeletionAfterOnlyRepeatedBids},
+		{"NoticesADeletionRightAfterAMove", 1000, testDeletionRightAfterAMove},
 		{"GivesEachBidItsOwnTimeout", 1000, testOwnTimeouts},
 		{"FollowsARaisedCutoffMargin", 1000, testRaisedMargin},
 		{"LetsASlowSealDelayOnlyItsOwnRound", 1000, testSlowSeal},
@@ -293,6 +294,19 @@ func testDeletionAfterOnlyRepeatedBids(t *testing.T, r *trader) {
 	require.NoError(t, os.RemoveAll(moved))
 	require.ErrorIs(t, r.submitInNewSession("first"), session.ErrJournalFailed)
 	require.Len(t, r.listBidIDs(), 1)
+}
+
+func testDeletionRightAfterAMove(t *testing.T, r *trader) {
+	require.NoError(t, r.submitInNewSession("first"))
+	moved := filepath.Join(t.TempDir(), "moved")
+	require.NoError(t, errors.Join(os.Rename(r.journalDirectory, moved), os.RemoveAll(moved)))
+	r.journalDirectory = moved
+	_ = r.submitInNewSession("first") // Only the stored bids matter.
+	storedIDs := r.listBidIDs()
+	knownbug.ExpectFailure(t, "a client ID makes a second bid after the deletion of a journal that was moved and not used since", func(t require.TestingT) {
+		require.Len(t, storedIDs, 1)
+	})
+	require.Len(t, storedIDs, 2)
 }
 
 func testOwnTimeouts(t *testing.T, r *trader) {

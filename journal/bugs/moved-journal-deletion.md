@@ -33,5 +33,6 @@ That gateway then lacks the key for good, while its peers have it. A model-run t
 | A new kind of command in format 6 | Chosen. A build between two releases stops at it with "upgrade this gateway", and applies it after the upgrade, so no replica diverges. The fifth version never sees format 6 |
 
 No fix exists for a journal that is moved or upgraded and then deleted without having been used. The gateways and the disk are then exactly as if the trader started a second journal at a new path, which is allowed.
+`TestSession/NoticesADeletionRightAfterAMove` is its expected failure.
 
 Tests: `session.TestSession/NoticesADeletionAtEveryPathOfItsJournal` and `NoticesTheDeletionOfAnEarlierReleasesJournal`, which failed before.

@@ -22,6 +22,7 @@ After a restore of the gateways and the registry it opened with two, without a m
 The first version computed the label before the response had waited, so a caller without the option could see it on a round that was witnessed by then.
 
 **Cost.** One message kind, of wire level 6, and one field of the record. While neither the gateways nor the registry reach 22 keypers, rounds that close do not open by default.
+That breaks promise 8, so it is a known issue, with an expected failure in `client.TestRoundOpensIfOnlyTheClientReachesItsRelease`.
 It caused three regressions: [during an upgrade](relay-during-an-upgrade.md), [after a restart](restarted-gateway-served-no-proof.md) and [with slow disks](slow-keyper-disks-stopped-openings.md).
 
 **Tests.** `gateway.TestRestoreOfBothGroupsIsDetectedAfterARoundWasServedWithoutLinksToTheKeypers`, `gateway.TestOutageOfTheKeypersHoldsBackOnlyWhatTheyHaveNotConfirmed`,
