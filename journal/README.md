@@ -252,6 +252,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [fault-check-in-the-repository](fault-check-in-the-repository.md) | The recorder and checker behind `make fault-check`, their rules, and the first runs | |
 | [fault-check-with-auctions](fault-check-with-auctions.md) | The promises under faults with auctions, sessions and consumers, at one and ten rounds a second | |
 | [sweep-of-scenarios](sweep-of-scenarios.md) | Scenarios, scripts of earlier bugs, fuzzing and a fresh clone, on a starved machine | |
+| [sweep-at-full-size](sweep-at-full-size.md) | Every scenario once, unchanged, on a machine with 32 cores | |
 
 ## Measurements
 
