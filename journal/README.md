@@ -408,6 +408,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The session's kill test failed when a gateway shed bids](bugs/kill-test-took-shedding-for-a-failure.md)
 - [A lagging gateway did not catch up while the load exceeded one connection](bugs/lagging-gateway-under-load.md)
 - [The reset of a late bid ends the client's watches](bugs/late-bid-reset-ended-the-watches.md)
+- [Shed bids of a closed round got `GATEWAY_LOAD` instead of `TOO_LATE`](bugs/late-bids-refused-as-overloaded.md)
 - [A round opened as unanchored, and had an anchor afterwards](bugs/late-countersignatures.md)
 - [A late enrolment undid a revocation](bugs/late-enrolment.md)
 - [A backlog's `opened_at` was up to 1.3 s late](bugs/late-opened-at-in-a-backlog.md)
