@@ -73,6 +73,13 @@ func startFixtureWithoutKey(t *testing.T) *fixture {
 		}
 	}
 	f.StartNodes()
+	// Copies of the disks from before the promotions would need a recovery.
+	for _, registry := range f.registries {
+		f.WaitUntil("the vote of "+registry.Name, func() bool {
+			readMetric := func(name string) float64 { return devnettest.RequireRuntimeMetric(t, registry.Server.Runtime, name) }
+			return readMetric("tuvalo_replication_voting") == 1 && int(readMetric("tuvalo_replication_voters")) == len(f.registries)
+		})
+	}
 	return f
 }
 

@@ -48,7 +48,7 @@ func TestRestoreOfCopiesFromJustBeforeAServedRoundIsDetected(t *testing.T) {
 		"proof": func(r *run) string {
 			keyper, round := r.GetNodes(network.RoleKeyper)[0], r.Genesis.GetDueRound(time.Now())+2
 			time.Sleep(time.Until(r.Genesis.GetTriggerTime(round).Add(-2 * time.Second)))
-			require.NoError(r, keyper.Pause())
+			pauseAndWait(r.T, keyper)
 			time.Sleep(time.Until(r.Genesis.GetTriggerTime(round).Add(time.Second)))
 			backup := r.copyRunningGateways()
 			require.NoError(r, keyper.Resume())

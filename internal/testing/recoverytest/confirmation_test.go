@@ -29,9 +29,7 @@ func (r *run) copyRunningGateways() (backup string) { return r.copyRunningNodes(
 
 func (r *run) copyRunningNodes(nodes []*devnet.Node) (backup string) {
 	backup = r.TempDir()
-	for _, node := range nodes {
-		require.NoError(r, node.Pause())
-	}
+	pauseAndWait(r.T, nodes...)
 	for _, node := range nodes {
 		require.NoError(r, copyDisk(filepath.Join(backup, node.Name), node.Config.DataDirectory))
 	}

@@ -99,7 +99,7 @@ func TestRemovalOfAnotherOwnersConsumerIsRefusedBesideASilentGateway(t *testing.
 	r.addConsumer("settlement", 0)
 	reader, err := r.client.IssueCredential(r.ctx, r.ExchangeKey, "reader", time.Hour, client.ScopeReadBids)
 	require.NoError(t, err)
-	require.NoError(t, r.gateways[0].Pause())
+	pauseAndWait(t, r.gateways[0])
 	defer func() { require.NoError(t, r.gateways[0].Resume()) }()
 	// Each client tries the gateways in its own order.
 	for range 6 {

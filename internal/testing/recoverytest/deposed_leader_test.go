@@ -1,6 +1,7 @@
 package recoverytest
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -117,6 +118,27 @@ func logReplacedBid(t *testing.T, nonVotingCount int, isRegistryCutOff bool, bef
 	for _, prepare := range beforeBids {
 		prepare(r)
 	}
+	// A busy machine can end the leader's term or close the round before the second bid arrives.
+	wait.Until(t, wait.NewCheck("the second bid in the log of the deposed leader", func() bool {
+		cluster.Links.Block(func(_, _ string) bool { return false })
+		r.submitAroundPartition(nonVotingCount, isRegistryCutOff)
+		return r.isRefusedBidLogged()
+	}))
+	return r
+}
+
+func (r *replacedBid) isRefusedBidLogged() bool {
+	paths, err := filepath.Glob(filepath.Join(r.deposed.Config.DataDirectory, "replication/current/log/*"))
+	require.NoError(r.t, err)
+	return slices.ContainsFunc(paths, func(path string) bool {
+		data, _ := os.ReadFile(path) // The running replica may have removed the file.
+		return bytes.Contains(data, r.refused.Bytes())
+	})
+}
+
+// submitAroundPartition seals two bids for one round, and submits one before it cuts the leader's links and one after.
+func (r *replacedBid) submitAroundPartition(nonVotingCount int, isRegistryCutOff bool) {
+	t, ctx, cluster := r.t, r.ctx, r.InProcessCluster
 	gateways := cluster.GetNodes(network.RoleGateway)
 	voters := gateways[:len(gateways)-nonVotingCount]
 	wait.Until(t, wait.NewCheck("a receipt from every gateway", func() bool {
@@ -144,7 +166,6 @@ func logReplacedBid(t *testing.T, nonVotingCount int, isRegistryCutOff bool, bef
 	})
 	verdict, _ := submitAtGateway(ctx, r.deposed, r.refused)
 	require.Nil(t, verdict.GetReceipt())
-	return r
 }
 
 func hasPeerAddress(nodes []*devnettest.InProcessNode, address string) bool {

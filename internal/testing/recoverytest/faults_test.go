@@ -187,7 +187,7 @@ func (r *run) recoverBesidePausedGateway() {
 	for range 10 {
 		r.submitBids()
 	}
-	require.NoError(r, paused.Pause())
+	pauseAndWait(r.T, paused)
 	r.restartNodes(nodes[2:], r.wipeDisk)
 	require.NoError(r, survivor.Start())
 	// An operator who ignores the unreachable must go to the survivor, which the others may not have heard yet.

@@ -65,7 +65,7 @@ func TestRestoreOfBothGroupsFromJustBeforeAnAcknowledgementIsDetected(t *testing
 			r := newRun(t, devnettest.Start(t, options), "", 1)
 			write, restored := prepare(r), r.GetNodes(network.RoleGateway, network.RoleRegistry)
 			require.NoError(t, r.recordBid(r.ctx, 100))
-			require.NoError(t, r.GetNodes(network.RoleKeyper)[0].Pause())
+			pauseAndWait(t, r.GetNodes(network.RoleKeyper)[0])
 			backup := r.copyRunningNodes(restored)
 			write()
 			r.restartNodes(restored, func(node *devnet.Node) { r.restoreDisk(node, backup) })

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,14 +25,22 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// pauseAndWait returns once process has stopped. On busy cores, its other threads can still answer before the signalled one runs.
-func pauseAndWait(t *testing.T, process *devnet.Node) {
-	require.NoError(t, process.Pause())
-	wait.Until(t, wait.NewCheck("the stop of "+process.Name, func() bool {
-		state, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.GetPID()))
-		require.NoError(t, err)
-		return strings.Contains(string(state), ") T ")
-	}))
+// pauseAndWait returns once every thread of processes has stopped.
+// On busy cores or a slow disk, threads can still answer calls and change files long after the signal.
+func pauseAndWait(t *testing.T, processes ...*devnet.Node) {
+	for _, process := range processes {
+		require.NoError(t, process.Pause())
+	}
+	for _, process := range processes {
+		wait.Until(t, wait.NewCheck("the stop of "+process.Name, func() bool {
+			paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", process.GetPID()))
+			require.NoError(t, err)
+			return len(paths) > 0 && !slices.ContainsFunc(paths, func(path string) bool {
+				state, _ := os.ReadFile(path) // If the thread has exited, the next check omits it.
+				return !strings.Contains(string(state), ") T ")
+			})
+		}))
+	}
 }
 
 // For all that the gateway can tell, the registry is restored after its answer, and reads the keyper before the position arrives there.

@@ -21,9 +21,7 @@ var outages = []struct {
 }{
 	{"a majority is paused", func(r *run) func() {
 		paused := r.shuffleGateways()[1:]
-		for _, gateway := range paused {
-			require.NoError(r, gateway.Pause())
-		}
+		pauseAndWait(r.T, paused...)
 		return func() {
 			for _, gateway := range paused {
 				require.NoError(r, gateway.Resume())

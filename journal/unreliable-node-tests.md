@@ -1,0 +1,14 @@
+# Tests of the nodes that could fail now and then
+
+One test that fails once in 50 runs can refuse a whole release. So a model read the newer tests of the node packages for assumed orders,
+and repeated their binaries on four overloaded cores, partly with pauses of the process of 0.5 to 2 s.
+
+| Test | How it showed | Cause | Fix |
+|---|---|---|---|
+| `sequencer.TestRestoredRegistryFinishesTheFirstRecord` | Timed out in 1 of 22 runs | It copied the registry's disks once the auction log answered, which two nodes do before the third has founded the group. Those copies rightly need a recovery | The fixture waits until all three vote. With the founder delayed, the old test failed at once and the new one passed 3 of 3 |
+| The tests of `recoverytest` that copy running nodes | By reading. After 18 of 56 signals, a thread still ran at the first check | `SIGSTOP` returns before the threads stop, so a copy could miss a renamed file or be torn | `pauseAndWait` checks every thread, and precedes each copy |
+| The tests of a deposed leader in `recoverytest` | By reading | An election or a close before the second bid leaves that bid in no log. Most tests then pass without their subject, and the expected failure does not show | The set-up repeats until the leader's log has the bid |
+
+A first attempt to force the order of the first test slowed the syncs of all registry nodes, and did not fail. Only the founder must be slow.
+
+`priority.TestLowPriorityThreadIsNotStarvedByABusyThread` was suspected because it compares CPU times. In 50 runs on busy cores the thread had 292 to 306 ms, for a limit of 150, so it is unchanged.
