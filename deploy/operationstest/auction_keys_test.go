@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,8 +83,16 @@ func TestKnownBugLostReleaseBeforeTheFirstErasureStopsLaterAuctions(t *testing.T
 	nodes[network.RoleRegistry] = nodes[network.RoleRegistry][:2]
 	d.startNodes(nodes[network.RoleRegistry]...)
 	d.loseEarlierRelease(nodes, handoverRecordCount, "--ignore-unreachable")
-	expectError(t, "a release that is lost before the auction log's first erasure stops later auctions",
-		d.tryStalledCommand("", "auction open later --accept-incomplete --key exchange.key"))
+	// Any other error repeats the command, because a slow machine can kill it before its warning.
+	var openErr error
+	wait.Until(t, func() error {
+		openErr = d.tryStalledCommand("", "auction open later --accept-incomplete --key exchange.key")
+		if message := fmt.Sprint(openErr); strings.HasPrefix(message, "signal: killed") && strings.Contains(message, `waiting_for="the keypers' signature" auction=later`) {
+			return nil
+		}
+		return openErr
+	})
+	expectError(t, "a release that is lost before the auction log's first erasure stops later auctions", openErr)
 }
 
 func TestRemovedKeyperSignsTheAuctionKeyThatItHasMissed(t *testing.T) {

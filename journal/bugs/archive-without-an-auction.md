@@ -19,11 +19,12 @@ Test: `archive.TestVerifyFindsAnOmittedOrRepeatedAuction`, in which the omission
 No round's evidence mentions the auction log, and nobody signs that the log has no further record. So a valid archive of the first history is, byte for byte, one of the second without that auction.
 The same holds for an auction that stays listed as pending, against a history in which it was postponed. Only a signed statement of the log's head at a round, which the keypers do not make, or a question to the network can tell them apart.
 
-Two partial fixes were designed, and not built:
+Three partial fixes were designed, and not built:
 
 | Option | Why not |
 |---|---|
 | Store each pending auction's signed terms, and fail after its latest round | With one market, the next archived lock already shows the omission. With several, the archiver can leave the auction unlisted instead |
+| Fail if an auction stays pending for over 90 days, the limit of its terms | An archiver that is behind lists auctions that were created long after its files' rounds. Only a later auction's history bounds the creation, and with one market a later lock already shows the omission |
 | Store the other markets' locks as proof of each gap | Needs a call for those records. An archiver could still write the files of an earlier version, which have none, unless `verify` refused every existing archive of such a network |
 
 `archive.TestVerifyFindsAnAuctionThatLeavesTheCursorUnarchived` has the expected failure.
