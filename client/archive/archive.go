@@ -41,7 +41,8 @@ type Options struct {
 	Identities []age.Identity
 	// IgnoresHead opens an archive whose head is lost, damaged, or names lost files. The chain must then have the rosters.
 	IgnoresHead bool
-	// IgnoresDamagedLastFile takes the last file's description from the head, if that has it. A writer can then continue.
+	// IgnoresDamagedLastFile takes the last file's description from the head. If that lacks it, the archive ends before
+	// that file, and a writer replaces it.
 	IgnoresDamagedLastFile bool
 	// Through is the round that the archive must have reached for a Range without an End. The default is the one that was due
 	// the time of two files ago, and at least 10 minutes.
@@ -104,6 +105,8 @@ func Open(ctx context.Context, store Store, chain *network.Chain, options Option
 	for err == nil {
 		if err = a.loadLastFile(ctx, a.fileCount); errors.Is(err, fs.ErrNotExist) {
 			return a, nil
+		} else if errors.Is(err, ErrDamaged) && options.IgnoresDamagedLastFile && a.checkNoLaterFile(ctx, true) == nil {
+			return a, nil
 		}
 	}
 	return nil, err
@@ -148,6 +151,10 @@ func (a *Archive) loadHead(ctx context.Context, data []byte, ignoresDamage bool)
 			a.last = File{Sequence: stated.FileCount - 1, FirstRound: next.FirstRound, LastRound: next.LastRound}
 		}
 		a.cursor, err = &next.Cursor, nil
+	} else if ignoresDamage && errors.Is(err, ErrDamaged) {
+		if err = nil; stated.FileCount > 1 {
+			err = a.loadLastFile(ctx, stated.FileCount-2)
+		}
 	}
 	return err
 }

@@ -20,6 +20,7 @@
 // A manifest also names the last earlier file with a mark, so that each reader finds the gaps of its range without reading every file.
 //
 // A lost file can get a substitute, which has its rounds and names the hash that the next file expects; see refill.go.
+// A damaged file is copied before it is replaced; see damaged.go.
 //
 // Every block is found through a blockRef, which has its hash. So a query verifies what it reads against the signed manifest,
 // and reads little else. That shows what the exchange's archiver wrote. Verify also rebuilds each export from its entry

@@ -83,7 +83,7 @@ func (w *Writer) storeFile(ctx context.Context, file *encodedFile, hash network.
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if stored, err := w.readFileOnce(ctx, file.Sequence); err != nil {
+	if stored, err := w.readBackFile(ctx, file); err != nil {
 		return fmt.Errorf("read back %w", err)
 	} else if stored.hash != hash {
 		return fmt.Errorf("%s: %w", file.GetName(), errOtherWriter)

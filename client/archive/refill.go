@@ -21,10 +21,11 @@ import (
 const maxRefilledFileCount = 16
 
 // RefillFiles archives the rounds of each run of missing files again, unless the gateways lack them or later files contradict the result.
-// It changes no existing object, and may run beside a Writer. It calls options.OnStored for each substitute, and joins the errors of the runs that remain.
-func (a *Archive) RefillFiles(ctx context.Context, connection *client.Client, opener Opener, options WriterOptions) error {
+// A file that gives ErrDamaged counts as missing if it has a round from firstRetained on. No other object changes, so it may run beside a Writer.
+// It calls options.OnStored for each substitute, and joins the errors of the runs that remain.
+func (a *Archive) RefillFiles(ctx context.Context, connection *client.Client, opener Opener, firstRetained network.Round, options WriterOptions) error {
 	sequences, err := a.listFiles(ctx)
-	for _, missing := range a.findMissingFiles(ctx, sequences) {
+	for _, missing := range a.findMissingFiles(ctx, a.selectUndamagedFiles(ctx, sequences, firstRetained)) {
 		refillErr := a.refillRun(ctx, missing, options, func(w *Writer, addRound func(roundEntries) error) error {
 			return w.exportRounds(ctx, connection, boundedOpener{opener, missing.Rounds.End}, addRound)
 		})
@@ -266,7 +267,11 @@ func (a *Archive) checkParentSummary(ctx context.Context, staged *Archive, seque
 
 // storeSubstitute does not retry, because the next call of RefillFiles does.
 func (w *Writer) storeSubstitute(ctx context.Context, file *encodedFile) error {
-	if err := w.store.store.Create(ctx, file.GetName(), file.data); err != nil {
+	err := w.store.store.Create(ctx, file.GetName(), file.data)
+	if errors.Is(err, fs.ErrExist) {
+		err = w.replaceDamagedFile(ctx, file)
+	}
+	if err != nil {
 		return err
 	} else if _, err := w.readFileOnce(ctx, file.Sequence); err != nil {
 		return fmt.Errorf("read back %w", err)

@@ -25,7 +25,7 @@ func (f *fixture) refillStore(store Store, entries []*entry) error {
 
 func (f *fixture) refillRounds(store Store, rounds []roundEntries) error {
 	ctx, opened := f.t.Context(), requireValue(f.openArchive(store))
-	missing := opened.findMissingFiles(ctx, requireValue(opened.listFiles(ctx)))[0]
+	missing := opened.findMissingFiles(ctx, opened.selectUndamagedFiles(ctx, requireValue(opened.listFiles(ctx)), 0))[0]
 	return opened.refillRun(ctx, missing, f.options, func(_ *Writer, addRound func(roundEntries) error) error {
 		for _, next := range rounds[missing.Rounds.First-startRound : missing.Rounds.End-startRound] {
 			if err := addRound(next); err != nil {

@@ -64,7 +64,7 @@ type anchorCounts struct{ unanchored, undecided atomic.Uint64 }
 func (a *Archive) Verify(ctx context.Context, options VerifyOptions) (report Report, _ error) {
 	first, end, err := a.findFiles(ctx, options.Rounds)
 	if err == nil {
-		err = a.checkNoLaterFile(ctx)
+		err = a.checkNoLaterFile(ctx, false)
 	}
 	var previous *storedFile
 	if err == nil && first > 0 {
@@ -172,11 +172,13 @@ func (a *Archive) checkSuccessor(previous, file *storedFile, skipsBids bool) err
 }
 
 // checkNoLaterFile finds a gap behind an old head. A running writer adds files, but leaves no gap.
-func (a *Archive) checkNoLaterFile(ctx context.Context) error {
+func (a *Archive) checkNoLaterFile(ctx context.Context, ignoresDamagedLastFile bool) error {
 	sequences, err := a.listFiles(ctx)
 	for sequence := a.fileCount; err == nil && len(sequences) > 0 && sequence <= sequences[len(sequences)-1]; sequence++ {
 		if _, err = a.openFile(ctx, sequence); errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("the archive has a gap before file %s: %w", formatFileName(sequences[len(sequences)-1]), err)
+		} else if ignoresDamagedLastFile && errors.Is(err, ErrDamaged) && sequence == sequences[len(sequences)-1] {
+			return nil
 		}
 	}
 	return err

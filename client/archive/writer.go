@@ -54,6 +54,8 @@ type WriterOptions struct {
 	OnAuctionRetry func(error)
 	// OnUnreadable is called, maybe concurrently, for an earlier file that is missing or damaged. The writer continues.
 	OnUnreadable func(error)
+	// OnReplaced is called once a damaged file was written again. The object copyName has its former bytes.
+	OnReplaced func(name, copyName string)
 
 	fanOut uint64
 }
@@ -94,7 +96,7 @@ func (a *Archive) NewWriter(ctx context.Context, options WriterOptions) (*Writer
 	if err != nil {
 		return nil, err
 	}
-	if err := w.archive.checkNoLaterFile(ctx); err != nil {
+	if err := w.archive.checkNoLaterFile(ctx, true); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(w.archive.loadCursor(ctx), w.archive.loadRecentFiles(ctx)); err != nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -205,20 +204,6 @@ func TestWriterContinuesPastADamagedLastFile(t *testing.T) {
 		f.store.objects[name] = original
 		require.EqualValues(t, 6, requireValue(f.verifyStore(f.store, VerifyOptions{})).BidCount)
 	})
-}
-
-// The head is one file behind after a crash between the two writes.
-func TestArchiveOpensWithADamagedLastFileThatItsHeadDoesNotCount(t *testing.T) {
-	f := newFixture(t, false)
-	entries := f.listEntries(2)
-	f.writeUnequalFiles(f.store, entries, 1)
-	earlierHead := f.store.objects[headName]
-	f.writeUnequalFiles(f.store, entries, 1)
-	f.store.objects[headName] = earlierHead
-	f.store.objects[formatFileName(1)][60] ^= 1
-	_, err := Open(t.Context(), f.store, f.Chain, Options{IgnoresDamagedLastFile: true})
-	knownbug.ExpectFailure(t, "a writer does not start on a damaged last file that its head does not describe", func(t require.TestingT) { require.NoError(t, err) })
-	require.ErrorIs(t, err, ErrDamaged)
 }
 
 // pausingStore runs onPause before the write of a file.

@@ -82,7 +82,7 @@ func TestArchiverKeepsTheRoundsOfAMissingFileUntilTheyAreArchivedAgain(t *testin
 	c.requireOutput(run + " --count 3")
 	removeFile(1)
 	// Without the file before it, the archiver cannot tell where the missing one begins.
-	repairFile := flipArchiveBit(t, directory, 0)
+	repairFile := overwriteArchiveFile(t, directory, 0, 2)
 	c.requireOutput(run + " --count 1")
 	repairFile()
 	require.Contains(t, c.listConsumers(), "archive.refill")
@@ -99,6 +99,15 @@ func flipArchiveBit(t *testing.T, directory string, sequence uint64) (undo func(
 	flipBit := func() { require.NoError(t, faultfs.FlipBit(vfs.Default, path, 500)) }
 	flipBit()
 	return flipBit
+}
+
+// overwriteArchiveFile gives a file the intact contents of another, which the archiver does not replace.
+func overwriteArchiveFile(t *testing.T, directory string, sequence, sourceSequence uint64) (undo func()) {
+	path := filepath.Join(directory, archive.File{Sequence: sequence}.GetName())
+	original, originalErr := os.ReadFile(path)
+	source, sourceErr := os.ReadFile(filepath.Join(directory, archive.File{Sequence: sourceSequence}.GetName()))
+	require.NoError(t, errors.Join(originalErr, sourceErr, os.WriteFile(path, source, 0o600)))
+	return func() { require.NoError(t, os.WriteFile(path, original, 0o600)) }
 }
 
 func TestArchiverWritesAMissingFileAgain(t *testing.T) {
@@ -196,18 +205,35 @@ func TestEveryStartHoldsTheRoundsOfADamagedFileUntilItIsRepaired(t *testing.T) {
 	c, directory := startServiceCluster(t, 0), t.TempDir()
 	run := "archive run --key service.key --file-duration 1ns --store file://" + directory
 	c.requireOutput(run + " --count 3")
-	repairFile := flipArchiveBit(t, directory, 1)
+	repairFile := overwriteArchiveFile(t, directory, 1, 0)
 	for range 2 {
 		c.requireOutput(run + " --count 1")
 		require.Contains(t, c.listConsumers(), "archive.refill")
 	}
-	knownbug.ExpectFailure(t, "a damaged file that is still in the store is not written again", func(t require.TestingT) {
-		_, err := devnettest.RunCommand(c.newCommand("archive verify --files-only --store file://"+directory), "")
-		require.NoError(t, err)
-	})
 	repairFile()
 	c.requireOutput(run + " --count 1")
 	require.NotContains(t, c.listConsumers(), "archive.refill")
+}
+
+func TestArchiverWritesADamagedFileAgainAndKeepsItsBytes(t *testing.T) {
+	t.Parallel()
+	c, directory := startServiceCluster(t, 0), t.TempDir()
+	store := " --store file://" + directory
+	run := "archive run --key service.key --file-duration 1ns" + store
+	c.requireOutput(run + " --count 3")
+	earlierHead, err := os.ReadFile(filepath.Join(directory, "head.json"))
+	require.NoError(t, err)
+	c.requireOutput(run + " --count 1")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "head.json"), earlierHead, 0o600))
+	for _, sequence := range []uint64{3, 1} {
+		flipArchiveBit(t, directory, sequence)
+		c.requireOutput(run + " --count 1")
+		c.requireOutput("archive verify" + store)
+		require.NotContains(t, c.listConsumers(), "archive.refill")
+		copies, err := filepath.Glob(filepath.Join(directory, archive.File{Sequence: sequence}.GetName()+".damaged-*"))
+		require.NoError(t, err)
+		require.Len(t, copies, 1)
+	}
 }
 
 func TestArchiverThatExitsForLostFilesHoldsTheirRounds(t *testing.T) {

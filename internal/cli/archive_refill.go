@@ -72,7 +72,14 @@ func (r *archiveRefill) refillFiles(ctx context.Context, flags storeFlags, optio
 	if err != nil {
 		return nil // The writer reports that.
 	}
-	err = opened.RefillFiles(attemptContext, run.client, archiveOpener{r.service, func() bool { return false }}, options)
+	var firstRetained network.Round
+	err = r.service.callWithRenewal(func(exchange *client.Exchange) (err error) {
+		firstRetained, err = exchange.GetFirstRetainedRound(attemptContext)
+		return err
+	})
+	if err == nil {
+		err = opened.RefillFiles(attemptContext, run.client, archiveOpener{r.service, func() bool { return false }}, firstRetained, options)
+	}
 	if err != nil && ctx.Err() == nil {
 		printNote(run.command, "warning: %v", err)
 	}

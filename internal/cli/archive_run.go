@@ -124,6 +124,9 @@ func (r *archiveRun) run() error {
 	r.options.OnUnreadable = func(err error) {
 		printNote(r.command, "warning: %v; if that persists, restore the file, because every query of its rounds fails until then", err)
 	}
+	r.options.OnReplaced = func(name, copyName string) {
+		printNote(r.command, "warning: %s was damaged and is written again; its former bytes are in %s", name, copyName)
+	}
 	r.options.GetCredential, r.options.GetChain = service.getCredential, r.client.GetChain
 	start, err := r.registerConsumer(service)
 	if err != nil {

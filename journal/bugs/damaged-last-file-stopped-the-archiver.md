@@ -9,8 +9,15 @@ A model-run tester found it, before a release. After one bit of the newest manif
 **At a start** the archiver still exited, because only that file had the last round and the auction cursor. The signed head now repeats those, so the archiver continues, and holds the file's rounds with its second consumer.
 Moving the file away automatically was rejected: the writer deletes nothing, and the damage may be a passing read error. The head grows by up to 80 kB for 10,000 pending auctions.
 
-**What remains.** The start still fails, with the remedies, if the head is from an earlier version or one file behind (`archive.TestArchiveOpensWithADamagedLastFileThatItsHeadDoesNotCount`). No later file could name that file's hash or last round, so the writer would have to delete it. A file that is damaged between its write and its read-back is retried until it is moved away.
-
 Cost: a passing read error of the last file gives a needless warning.
 
 Tests, which failed before: `archive.TestWriterContinuesPastADamagedLastFile` and `cli.TestArchiverStartsOnADamagedLastFile`.
+
+## A last file that the head does not describe
+
+The start still failed if the head was one file behind, or from an earlier version. No later file can name the hash or the last round of such a file.
+
+**Fix.** For a writer the archive ends before that file, as if it were missing, and the usual check holds its rounds. The writer then [replaces it](damaged-archive-file-was-not-written-again.md) with its next file.
+That also covers a file that is damaged between its write and its read-back. A reader still fails on it, and so does a writer if later files follow it behind an old head.
+
+Tests, which failed before: `archive.TestWriterReplacesADamagedLastFileThatItsHeadDoesNotDescribe`, which was the expected failure, and `cli.TestArchiverWritesADamagedFileAgainAndKeepsItsBytes`.

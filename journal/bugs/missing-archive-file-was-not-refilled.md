@@ -17,7 +17,7 @@ A substitute that differed would make a query omit bids. So the substitutes stay
 
 **Cost.** A listing of the store every hour, and up to 16 files in memory. `verify` of earlier versions refuses the file after a substitute. Their queries read it like any other.
 
-**What remains.** A run of over 16 files, and a damaged file until the operator moves it away.
+**What remains.** [Long runs, and those of an earlier version](#runs-that-no-file-describes). A damaged file is now [replaced too](damaged-archive-file-was-not-written-again.md).
 
 **Tests.** `cli.TestArchiverWritesAMissingFileAgain`, which failed before, `archive.TestSubstitutesOfAnyRunOfFilesGiveTheSameAnswersAndAnotherHash` and `TestNoSubstituteContradictsALaterFile`.
 
@@ -51,3 +51,16 @@ The other showed when its script ran again: an earlier version's file counts as 
 Such a substitute now omits `irregular_end`, as the lost file did. A new mark that later files would hide is still refused.
 
 `archive.TestSubstituteOfAnEarlierVersionsLastFileStaysIrregular` failed before.
+
+## Runs that no file describes
+
+A run of over 16 files, or of two from an earlier version, is still not written again. No stored file states where its files end, which hashes they had, or which of them had an auction. These options were judged by reading, and none was built:
+
+| Option | Why not |
+|---|---|
+| Choose new bounds | That was the first form, and [a restore over it hid bids](restore-over-substitutes-hid-bids.md). Queries now check the bounds, but not across the summaries of an earlier version |
+| Take the bounds from the summaries | Earlier versions state none, the newest files have no summary, and no summary has the hashes, so a restored original would not continue a substitute |
+| Describe more files | It only moves the limit. A day of files would add 45 kB to each, and up to 18 GiB of substitutes would wait in memory |
+| Refill 16 at a time, from the end | A substitute can describe only the files that its successor has described |
+
+The rounds are held meanwhile, so nothing expires.

@@ -1,0 +1,24 @@
+# A damaged file of an archive was not written again
+
+Found by the author of the substitutes, and shown by an expected failure. The archiver warned of a file with one flipped bit and held its rounds, but only an operator could make room for a substitute.
+
+**Cause.** A writer only created files. Removing one [had been rejected](damaged-last-file-stopped-the-archiver.md), because the damage may be a passing read error, and its bytes may be the only copy of some bids.
+
+**Fix.** A file with an altered manifest or a wrong size counts as missing. Once its substitute has passed every check, the writer reads the whole object and checks that those very bytes are damaged.
+It stores them as `NAME.damaged-HASH`, reads that back, and only then replaces the file.
+
+| Option | Verdict |
+|---|---|
+| Delete it, and refill as usual | Needs the right to delete, and leaves a gap if the substitute is then refused |
+| Store the substitute under another name | Every reader, also of an earlier version, would need to know that name |
+| Replace any unreadable file | An intact file of another archive, or with an unknown signer, may be a mistake of the operator's |
+| **Copy it, then replace it** | Chosen. Each step is atomic, a repetition finds the same copy, and no byte is lost |
+
+**Cost.** Each check of the store reads the manifests of the retained files twice. The copies stay until the operator deletes them.
+The replacement is not conditional. A writer that pauses between its check and that write can overwrite a file that was stored meanwhile. A substitute then stands for the same rounds.
+A last file does not, but the next check finds that two files do not continue each other, and holds their rounds.
+
+**What remains.** Damage inside a file is found only by `verify`, and is not repaired automatically.
+
+**Tests.** `cli.TestArchiverWritesADamagedFileAgainAndKeepsItsBytes`, which failed before, and `client/archive/damaged_test.go`.
+Two tests of the hold used a flipped bit as a fault that lasts. They now use a file with the contents of another.
