@@ -181,8 +181,13 @@ func TestSlightlyFastClockDoesNotMoveARelativeRoundInAPause(t *testing.T) {
 	ctx := devnettest.NewContext(t)
 	m := startMockNetwork(t, editAnswer(func(m *mockNetwork, answer *tuvalov1.GetStatusResponse) {
 		answer.Status.TriggerAgeMs = new(uint64((time.Since(m.Genesis.GetTriggerTime(7)) - lead).Milliseconds()))
-	}), 30)
-	require.EqualValues(t, 9, check(m.client.FindRoundAfter(ctx, 2)), "it must wait for the next current trigger")
+	}), math.MaxInt32)
+	callContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := m.client.FindRoundAfter(callContext, 2)
+	require.ErrorIs(t, err, context.DeadlineExceeded, "it must wait for the next current trigger")
+	m.remainingCount.Store(0)
+	require.EqualValues(t, 9, check(m.client.FindRoundAfter(ctx, 2)))
 }
 
 func TestRelativeRoundWaitsForTheCutoffOfASlowGateway(t *testing.T) {

@@ -92,23 +92,26 @@ func checkRefusalAheadOfTurn(t *testing.T, responseDelay time.Duration) {
 
 func TestAnOverdueRoundReportsNoErrorThatHasPassed(t *testing.T) {
 	t.Parallel()
-	m := startMockNetwork(t, withholdAnswer[*tuvalov1.RoundSummary], 1000)
-	var hasFailed atomic.Bool
-	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
-		if path.Base(request.URL.Path) != "WatchOpening" || hasFailed.Swap(true) {
-			return false
-		}
-		answerCode(connect.CodeResourceExhausted)(writer, request)
-		return true
-	}))
-	exchange, lines := m.connectExchange(t)
-	ctx, cancel := context.WithCancel(devnettest.NewContext(t))
-	defer cancel()
-	var call errgroup.Group
-	call.Go(func() error { _, err := exchange.OpenRound(ctx, 2); return err })
-	line := <-lines
+	line := repeatAfterPause(func() string {
+		m := startMockNetwork(t, withholdAnswer[*tuvalov1.RoundSummary], 1000)
+		var hasFailed atomic.Bool
+		m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+			if path.Base(request.URL.Path) != "WatchOpening" || hasFailed.Swap(true) {
+				return false
+			}
+			answerCode(connect.CodeResourceExhausted)(writer, request)
+			return true
+		}))
+		exchange, lines := m.connectExchange(t)
+		ctx, cancel := context.WithCancel(devnettest.NewContext(t))
+		defer cancel()
+		var call errgroup.Group
+		call.Go(func() error { _, err := exchange.OpenRound(ctx, 2); return err })
+		line := <-lines
+		cancel()
+		require.ErrorContains(t, call.Wait(), "the gateways' close")
+		return line
+	})
 	require.NotContains(t, line, "resource_exhausted")
 	require.Contains(t, line, "the gateways' close")
-	cancel()
-	require.ErrorContains(t, call.Wait(), "the gateways' close")
 }

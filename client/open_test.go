@@ -220,16 +220,41 @@ func TestCallsForDistantRoundsSendNoRequests(t *testing.T) {
 
 func TestAnOverdueRoundReportsItsCause(t *testing.T) {
 	t.Parallel()
-	m := startMockNetwork(t, nil, 0)
-	exhausted := answerCode(connect.CodeResourceExhausted)
-	m.interceptRequests("WatchOpening", exhausted, exhausted, exhausted)
-	var lines logLines
-	m.exchange, lines = m.connectExchange(t)
-	var call errgroup.Group
-	call.Go(func() error { return checkOpen(devnettest.NewContext(t), m) })
-	require.Regexp(t, "overdue.*round=2.*resource_exhausted", <-lines)
-	m.proxy.Store(nil)
-	require.NoError(t, call.Wait())
+	line := repeatAfterPause(func() string {
+		m := startMockNetwork(t, nil, 0)
+		exhausted := answerCode(connect.CodeResourceExhausted)
+		m.interceptRequests("WatchOpening", exhausted, exhausted, exhausted)
+		var lines logLines
+		m.exchange, lines = m.connectExchange(t)
+		var call errgroup.Group
+		call.Go(func() error { return checkOpen(devnettest.NewContext(t), m) })
+		line := <-lines
+		m.proxy.Store(nil)
+		require.NoError(t, call.Wait())
+		return line
+	})
+	require.Regexp(t, "overdue.*round=2.*resource_exhausted", line)
+}
+
+// repeatAfterPause returns the result of the first run in which the process was not paused for 400 ms, or of the tenth.
+// A warning names only an error of the last 1.2 s, so a pause changes it.
+func repeatAfterPause(run func() string) string {
+	for runCount := 1; ; runCount++ {
+		var isDone, wasPaused atomic.Bool
+		var monitor sync.WaitGroup
+		monitor.Go(func() {
+			for previous := time.Now(); !isDone.Load(); {
+				time.Sleep(10 * time.Millisecond)
+				now := time.Now()
+				wasPaused.CompareAndSwap(false, now.Sub(previous) > 400*time.Millisecond)
+				previous = now
+			}
+		})
+		result := func() string { defer isDone.Store(true); return run() }()
+		if monitor.Wait(); !wasPaused.Load() || runCount == 10 {
+			return result
+		}
+	}
 }
 
 func TestLoadOpenersNamesTheCause(t *testing.T) {

@@ -21,3 +21,5 @@ A devnet holds its block of 64 ports until it stops. Three tests went on after t
 | `TestPendingAuctionsDoNotBlockALockedOneWithoutALeader` | A timeout of 2 s, from its time as an expected failure | The usual timeout |
 | `TestClientSuppliesAnAuctionKeyToAGatewayThatIsCutOff` | Its auctions close 2 s after their creation begins | It repeats a refused creation |
 | `TestAuctionKeyIsReleasedAfterTheReleaseOfAnEarlierOneIsLost` | A wipe before the erasure's record would reach a known bug | It waits for the record |
+| `TestSlightlyFastClockDoesNotMoveARelativeRoundInAPause` | Failed in 1 of 28 runs. Its mock ended the outage after 30 answers, which can fall between two answers that the client merges | One call in the outage, and one after it. It still fails without its fix |
+| `TestAnOverdueRoundReportsItsCause` and its sibling | The first failed in 1 of 3 runs. A warning names only an error of the last 1.2 s | A run with a pause of 400 ms is repeated, whatever its result |
