@@ -2,10 +2,12 @@
 
 One test that fails once in 50 runs can refuse a whole release. So a model read the newer tests of the node packages for assumed orders,
 and repeated their binaries on four overloaded cores, partly with pauses of the process of 0.5 to 2 s.
+It also built them with slow syncs at in-process nodes: one in 300 took up to 500 ms, and a quarter of the nodes needed 60 ms for each in their first second.
 
 | Test | How it showed | Cause | Fix |
 |---|---|---|---|
 | `sequencer.TestRestoredRegistryFinishesTheFirstRecord` | Timed out in 1 of 22 runs | It copied the registry's disks once the auction log answered, which two nodes do before the third has founded the group. Those copies rightly need a recovery | The fixture waits until all three vote. With the founder delayed, the old test failed at once and the new one passed 3 of 3 |
+| `sequencer.TestRestoredRegistryFinishesTheRecordThatItHasSigned` | Read `scheduled` in 1 of 3 runs with slow syncs | A refusal needs the cancellation only at the leader, and `WaitCurrent` includes only acknowledged records | It waits for `WaitDecided`, as a gateway's read does |
 | The tests of `recoverytest` that copy running nodes | By reading. After 18 of 56 signals, a thread still ran at the first check | `SIGSTOP` returns before the threads stop, so a copy could miss a renamed file or be torn | `pauseAndWait` checks every thread, and precedes each copy |
 | The tests of a deposed leader in `recoverytest` | By reading | An election or a close before the second bid leaves that bid in no log. Most tests then pass without their subject, and the expected failure does not show | The set-up repeats until the leader's log has the bid |
 

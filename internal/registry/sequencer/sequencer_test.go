@@ -255,8 +255,9 @@ func TestRestoredRegistryFinishesTheRecordThatItHasSigned(t *testing.T) {
 
 	_, err := f.submit(f.ctx, newChange(create, auction.ActionHalt))
 	require.ErrorIs(t, err, auction.ErrTooLate)
-	require.NoError(t, f.logs[0].WaitCurrent(f.ctx))
-	require.Equal(t, auction.StatusCancelled, f.getStatus(f.logs[0], "tender"))
+	// Nobody has acknowledged the cancellation, so WaitCurrent need not include it.
+	f.WaitUntil("the decision", func() bool { return f.isDecided("tender") })
+	require.Equal(t, auction.StatusCancelled, f.getStatus(f.logs[1], "tender"))
 }
 
 // The restored registry has no long-term epoch, so nothing but the keypers' proposal calls for a record.
