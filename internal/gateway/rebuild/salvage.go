@@ -46,11 +46,14 @@ func (r *Rebuilder) repairHistory(ctx context.Context, request *tuvalov1.Recover
 
 func (r *repairedHistory) checkNoLoss() error {
 	if rounds := r.lost.Bids.Union(r.lost.Archive); len(rounds) > 0 {
-		return fmt.Errorf("no reachable gateway has a whole copy of %s; %w to give up their bids", describeSets(rounds), replicaadmin.ErrDiscardRequired)
+		effect := "give up their bids"
+		if rounds[0].First > bidlog.LockKeyOffset {
+			effect = "collect those again, which gives up no bid"
+		}
+		return fmt.Errorf("no reachable gateway has a whole copy of %s; %w to %s", describeSets(rounds), replicaadmin.ErrDiscardRequired, effect)
 	}
 	if rounds := r.unverifiedProofs; len(rounds) > 0 {
-		return fmt.Errorf("the proofs of %d rounds between %d and %d may get other signers; %w to mark those rounds, which keep their bids",
-			rounds.Count(), rounds[0].First, rounds.GetHighest(), replicaadmin.ErrDiscardRequired)
+		return fmt.Errorf("the attestations may get other signers for %s; %w to mark them, which keeps their bids", describeSets(rounds), replicaadmin.ErrDiscardRequired)
 	}
 	return nil
 }
@@ -91,15 +94,19 @@ func (r *Rebuilder) PrepareSalvage(ctx context.Context) (replication.StateSalvag
 	return bidlog.NewLegacySalvage(scheduled.Last), err
 }
 
-// describeSets takes keys of package setkey.
+// describeSets takes keys of package setkey, and those above bidlog.LockKeyOffset.
 func describeSets(keys roundset.Set) string {
 	var parts []string
 	auctionSets := setkey.SelectAuctions(keys)
-	if rounds := keys.Subtract(auctionSets); len(rounds) > 0 {
+	if rounds := setkey.SelectRounds(keys); len(rounds) > 0 {
 		parts = append(parts, fmt.Sprintf("%d rounds between %d and %d", rounds.Count(), rounds[0].First, rounds.GetHighest()))
 	}
 	if len(auctionSets) > 0 {
 		parts = append(parts, fmt.Sprintf("%d bid sets of auctions, from %s on", auctionSets.Count(), setkey.Describe(auctionSets[0].First)))
+	}
+	if locks := keys.Intersect(roundset.New(bidlog.LockKeyOffset+1, roundset.MaxRound)); len(locks) > 0 {
+		parts = append(parts, fmt.Sprintf("the proofs of the auctions with lock numbers between %d and %d",
+			locks[0].First-bidlog.LockKeyOffset, locks.GetHighest()-bidlog.LockKeyOffset))
 	}
 	return strings.Join(parts, " and ")
 }
