@@ -18,3 +18,23 @@ resubmission carries no receipt. So A gets one answer in both runs, and taking i
 
 **Tests.** `bidlog.TestRoundThatALostLogHadFilledRefusesNewBids`, `witness.TestRecordKeepsAFullRoundUntilItCloses` and `TestLyingKeypersMakeNoRoundFull` test the parts.
 No Go test fills a round across a recovery, which takes 1.5 GiB. The script that found the bug does: the refused bid now stays refused, and so do the four lost ones before it.
+
+## The same after a discard
+
+**Found by** a model-run tester. It filled an auction's closing round, deleted that file at every gateway, and ran `admin recover --discard-lost-rounds` while the group had a leader. The refused bid then got a receipt, in 2 of 2 runs.
+
+**Cause.** Only a rebuild repeated the full rounds. A discard empties the set's extent and the traders' reserved counts, which were all that made it full.
+
+**Fix.** Before a discard, the gateway catches up and marks each lost set as full whose extent has used up the open part of the quota.
+
+| Option | Verdict |
+|---|---|
+| The discard itself marks them | A stored log would replay to another state |
+| A new command that does both | Atomic, but only from data format 6 on |
+| Take the full rounds from the registry's record | It lacks a refusal that is still being confirmed |
+| **The rebuild's command, for the extents in the state** | Chosen. The fifth version applies it too |
+
+**Cost.** A lost set beyond 1,000,000 bids or 1.5 GiB takes no more bids, even if it has refused none.
+The two commands are not atomic. By reading, a set could pass that limit and refuse a bid between them, through a gateway that does not yet refuse its bids as `SET_LOST`.
+
+**Test.** `bidlog.TestDiscardKeepsAFullSetFull`, which failed before.

@@ -49,6 +49,8 @@ func (l *Log) DiscardRounds(ctx context.Context, lost segment.Rounds) error {
 func (l *Log) DiscardRoundsAt(ctx context.Context, version HistoryVersion, lost segment.Rounds) error {
 	if l.GetLoadCount() != version.loadCount {
 		return ErrDiscardOutdated
+	} else if err := l.markFullSets(ctx, lost.Bids); err != nil {
+		return err
 	} else if l.group.GetActiveFormat() < DiscardCountFormat {
 		return proposeItems(ctx, l, commandDiscard, listLossItems(lost)...)
 	}

@@ -1,6 +1,7 @@
 package bidlog
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/segment"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/statekv"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -36,8 +38,10 @@ func makeReservedKey(round network.Round, trader network.Identity) []byte {
 	return append(statekv.MakeRoundKey(prefixReserved, round), trader[:]...)
 }
 
-// commandMarkFull has network.Round items. Only a rebuild, which activates format 4 first, appends it.
+// commandMarkFull has network.Round items. It needs markFullFormat, which a rebuild activates first.
 const commandMarkFull byte = 49
+
+const markFullFormat = 4
 
 // makeFullKey is the key of a round that takes no more bids. No trader has the zero identity.
 func makeFullKey(round network.Round) []byte { return makeReservedKey(round, network.Identity{}) }
@@ -49,6 +53,25 @@ func EncodeFullRounds(rounds []network.Round) []byte {
 		command = statekv.AppendUint64(command, round)
 	}
 	return command
+}
+
+// markFullSets precedes the discard of lost, which empties the extents that make its sets refuse bids.
+// It marks each set that has used up the open part of its quota, because only such a set can have refused one.
+func (l *Log) markFullSets(ctx context.Context, lost roundset.Set) error {
+	var keys []network.Round
+	err := l.group.View(func(state pebble.Reader) error {
+		view, err := ReadView(state)
+		for id, extent := range view.Extents {
+			if id.Kind == segment.KindBids && lost.Contains(id.Round) && !segmentQuota.isOpen(extent.Count, extent.Size) {
+				keys = append(keys, id.Round)
+			}
+		}
+		return err
+	})
+	if err != nil || len(keys) == 0 || l.group.GetActiveFormat() < markFullFormat {
+		return err
+	}
+	return proposeItems(ctx, l, commandMarkFull, keys...)
 }
 
 func (m *Machine) applyMarkFull(batch *pebble.Batch, round network.Round) error {
@@ -73,12 +96,17 @@ func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *open
 	return true, batch.Set(makeReservedKey(setKey, sealed.Trader), statekv.AppendUint64(nil, reservedNumber), nil)
 }
 
+// isOpen reports whether a round with bidCount bids of byteCount bytes takes a bid of any trader.
+func (q roundQuota) isOpen(bidCount, byteCount uint64) bool {
+	return bidCount < q.openBids && byteCount < q.openBytes
+}
+
 // findRoom reports whether sealed fits into open, which has byteCount bytes. Unless reservedNumber is 0, it does so as that reserved bid of its trader.
 func (q roundQuota) findRoom(state pebble.Reader, sealed *bid.Sealed, open *openRound, byteCount uint64) (hasRoom bool, reservedNumber uint64, err error) {
 	switch {
 	case open.isFull:
 		return false, 0, nil
-	case open.bidCount < q.openBids && byteCount < q.openBytes:
+	case q.isOpen(open.bidCount, byteCount):
 		return true, 0, nil
 	case open.bidCount >= q.maxBids || byteCount+uint64(bid.MaxSealedSize) > q.maxBytes:
 		return false, 0, nil

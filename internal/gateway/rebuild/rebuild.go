@@ -221,6 +221,10 @@ func (r *Rebuilder) discardRounds(ctx context.Context, version bidlog.HistoryVer
 			return fmt.Errorf("%w: %w", replicaadmin.ErrOutcomeUnknown, err)
 		}
 	}
+	// The discard reads which of the sets are full from this replica.
+	if err := r.Log.WaitCurrent(ctx); err != nil {
+		return fmt.Errorf("%w: %w", replicaadmin.ErrOutcomeUnknown, err)
+	}
 	if err = errors.Join(r.Log.DiscardRoundsAt(ctx, version, lost), r.Log.WaitCurrent(ctx)); err == nil {
 		// Further rounds may have been settled meanwhile, and a restore from before the discard must need a recovery.
 		err = r.Witness.ConfirmDiscard(ctx, r.listDiscardedSets(lost))
