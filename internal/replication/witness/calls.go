@@ -126,14 +126,15 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 	merged := s.mergeRecord(from.market, claimed)
 	changeCount, reserved := s.table.GetChangeCount(), s.reservations[from.market]
 	s.mutex.Unlock()
-	revocations, encoded, err := s.revocations.addRevocations(from.market, nil)
+	copies, encoded, err := s.revocations.addRevocations(from.market, nil)
 	if claimed.GetOmitsRevocations() {
-		revocations = nil
+		copies = nil
 	}
 	hash := sha256.Sum256(encoded)
 	_, isDamaged := s.revocations.damagedMarkets.Load(from.market)
 	return &response{
-		Record: merged, Revocations: revocations, RevocationsHash: hash[:], HasLostRevocations: isDamaged,
+		Record: merged, Revocations: copies.GetRevocations(), TermStarts: copies.GetTermStarts(),
+		RevocationsHash: hash[:], HasLostRevocations: isDamaged,
 		ReservedRounds: encodeRounds(reserved.rounds), HasAllReservations: reserved.isComplete,
 	}, errors.Join(err, s.table.WaitSynced(ctx, changeCount))
 }
@@ -141,16 +142,16 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 func (s *Server) serveRevocations(_ context.Context, from caller, request *peerpb.Revocations) (*response, error) {
 	// A write would block the readers of the revocations until the disk has space.
 	if s.runtime.Data.IsBlocked() && !slices.ContainsFunc(request.GetRevocations(), func(entry *revocation) bool { return !isLoggedChange(entry) }) {
-		return nil, errors.New("store an enrolment: the disk is full")
+		return nil, errors.New("store an enrolment or a term start: the disk is full")
 	}
-	_, _, err := s.revocations.addRevocations(from.market, request.GetRevocations())
+	_, _, err := s.revocations.addRevocations(from.market, request)
 	return &response{Record: s.getRecord(from.market)}, err
 }
 
 // IsCredentialRevoked reports whether this registry node has a copy of the credential's revocation. It reads the market's file.
 func (s *Server) IsCredentialRevoked(marketID network.Hash, id credential.ID) (bool, error) {
 	all, _, err := s.revocations.addRevocations(marketID.String(), nil)
-	return slices.Contains(Grant{revocations: all}.ListRevokedCredentials(), id), err
+	return slices.Contains(Grant{revocations: all.GetRevocations()}.ListRevokedCredentials(), id), err
 }
 
 // callRegistry sends request to the registry nodes of roster, learns their records and yields the responses that count

@@ -95,7 +95,7 @@ func (s *Server) pullRevocations(ctx context.Context, peer network.Identity, mar
 	if err := errors.Join(err, proto.Unmarshal(data, &pulled)); err != nil {
 		return err
 	}
-	if _, _, err = s.revocations.addRevocations(market, pulled.GetRevocations()); datadir.IsUnreadable(err) {
+	if _, _, err = s.revocations.addRevocations(market, &pulled); datadir.IsUnreadable(err) {
 		return nil // They are kept for the replacement of the file.
 	}
 	return err

@@ -138,7 +138,7 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	if err != nil && !c.keypers.IsLifted() {
 		return grant, err
 	}
-	c.group.SetWitnessedTermStarts(decodeTermStarts(slices.Concat(termStarts.GetStarts(), grant.known.GetTermStarts())))
+	c.group.SetWitnessedTermStarts(decodeTermStarts(slices.Concat(termStarts.GetStarts(), gathered.termStarts, grant.known.GetTermStarts())))
 	if reserved, isKnown := c.findReservations(ctx, responses, witnessed); isKnown {
 		// A report repeats only the reservations of open sets. Those of the closed rounds stand for the auctions that have closed in them.
 		grant.UncertainRounds = grant.UncertainRounds.Intersect(setkey.AddAuctions(reserved))

@@ -65,6 +65,7 @@ type Client struct {
 	keyperPacer       *keyperPacer
 	keyperRevocations *keyperRevocations
 	changeCopies      changeCopies
+	termStartCopy     termStartCopy
 	keyperCallCount   prometheus.Counter
 	// hasKeyperConfirmation is set if the keypers have confirmed the record since the last check of runKeyperReports.
 	hasKeyperConfirmation atomic.Bool
@@ -123,6 +124,9 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		defer reports.Wait()
 		for ctx.Err() == nil {
 			reports.Go(func() { c.sendReport(ctx, nil, false) })
+			if group.IsLeader() && len(c.getRecord().GetTermStarts()) >= reportedTermStartCount {
+				reports.Go(func() { c.copyTermStarts(ctx) })
+			}
 			wakeup.Sleep(ctx, reportSpacing)
 			select {
 			case <-ctx.Done():

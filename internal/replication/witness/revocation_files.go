@@ -7,13 +7,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 type revocationReplica = quorum.Replica[*peerpb.Revocations]
 
-// revocationFiles holds a registry node's copies, in one file per market. They can be large, so each call opens its file anew.
+// revocationFiles holds a registry node's copies and term starts, in one file per market. They can be large, so each call opens its file anew.
 type revocationFiles struct {
 	directory *datadir.Directory
 	mutex     sync.Mutex
@@ -56,20 +57,23 @@ func (f *revocationFiles) openReplica(market string) (*revocationReplica, error)
 		return replica, replica.Reread()
 	}
 	return quorum.OpenReplica(f.directory, Subdirectory+"/traders-"+market, func(a, b *peerpb.Revocations) *peerpb.Revocations {
-		return &peerpb.Revocations{Revocations: mergeRevocations(a.GetRevocations(), b.GetRevocations())}
+		return &peerpb.Revocations{
+			Revocations: mergeRevocations(a.GetRevocations(), b.GetRevocations()),
+			TermStarts:  mergeTermStarts(replication.MaxTermStartCount, a.GetTermStarts(), b.GetTermStarts()),
+		}
 	}, nil)
 }
 
 // addRevocations returns all copies of market. It replaces a damaged file, which the leader's next copy makes up for.
 // It fails for an unreadable one, and keeps added in memory.
-func (f *revocationFiles) addRevocations(market string, added []*revocation) (all []*revocation, encoded []byte, err error) {
+func (f *revocationFiles) addRevocations(market string, added *peerpb.Revocations) (all *peerpb.Revocations, encoded []byte, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	replica, err := f.openReplica(market)
 	if err != nil {
 		return nil, nil, err
 	}
-	merged := replica.Merge(&peerpb.Revocations{Revocations: added})
+	merged := replica.Merge(added)
 	if err := replica.GetReadError(); err != nil {
 		f.unreadable.Store(market, replica)
 		return nil, nil, err
@@ -78,5 +82,5 @@ func (f *revocationFiles) addRevocations(market string, added []*revocation) (al
 		f.damagedMarkets.Store(market, true)
 	}
 	encoded, err = proto.Marshal(merged)
-	return merged.GetRevocations(), encoded, cmp.Or(err, replica.Sync())
+	return merged, encoded, cmp.Or(err, replica.Sync())
 }

@@ -125,6 +125,7 @@ func (c *Client) RecordTraderRevision(revision uint64) {
 // gatheredRevocations is the union of some registry nodes' revocations.
 type gatheredRevocations struct {
 	revocations []*revocation
+	termStarts  []*peerpb.TermStart
 	// hashes has the hash of each list that revocations includes.
 	hashes []string
 }
@@ -165,6 +166,7 @@ func (c *Client) fetchRevocations(ctx context.Context, answers []registryAnswer,
 			}
 			gathered.hashes = append(gathered.hashes, string(fetched.GetRevocationsHash()))
 			gathered.revocations = mergeRevocations(gathered.revocations, fetched.GetRevocations())
+			gathered.termStarts = append(gathered.termStarts, fetched.GetTermStarts()...)
 		}
 	}
 	return nil

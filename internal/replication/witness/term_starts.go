@@ -2,8 +2,13 @@ package witness
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"sync"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -12,6 +17,7 @@ import (
 
 // A rebuild needs one start: the first after the last term of the survivor's log. Any backup can be that survivor, so the
 // keypers keep them all (keyper_positions.go). The registry's record has the last ones, which bridge an outage of the keypers.
+// While their minimum is lifted they may have none, so the registry also keeps them all, in the file of the market's revocations.
 const (
 	// reportedTermStartCount starts fit into the offer of a bid set.
 	reportedTermStartCount = 12
@@ -24,6 +30,33 @@ func (c *Client) newOwnRecord(checkpoint replication.Checkpoint, closedRound uin
 	own.ClosedRound, own.Format = closedRound, c.group.GetActiveFormat()
 	own.TermStarts = encodeTermStarts(starts[max(0, len(starts)-reportedTermStartCount):])
 	return own
+}
+
+// termStartCopy is the state of a leader's copy of the starts. Its zero value has copied none.
+type termStartCopy struct {
+	// mutex is held during a call.
+	mutex sync.Mutex
+	// last is the newest start of the last copy that a registry majority has synced.
+	last *peerpb.TermStart
+}
+
+// copyTermStarts stores the known starts at a registry majority, once for each term. No answer to a client waits for it,
+// because the record holds a start for maxTermStartCount terms. The next report repeats a failed call.
+func (c *Client) copyTermStarts(ctx context.Context) {
+	if !c.termStartCopy.mutex.TryLock() {
+		return
+	}
+	defer c.termStartCopy.mutex.Unlock()
+	recorded := c.getRecord().GetTermStarts()
+	if len(recorded) == 0 || proto.Equal(recorded[len(recorded)-1], c.termStartCopy.last) {
+		return
+	}
+	starts := mergeTermStarts(replication.MaxTermStartCount, recorded, encodeTermStarts(c.group.ListTermStarts()))
+	if _, err := c.callMajority(ctx, transport.KindRevocations, &peerpb.Revocations{TermStarts: starts}); err != nil {
+		c.runtime.Log.Debug("term starts not copied to the registry", "error", err)
+		return
+	}
+	c.termStartCopy.last = recorded[len(recorded)-1]
 }
 
 func encodeTermStarts(starts []replication.TermStart) []*peerpb.TermStart {

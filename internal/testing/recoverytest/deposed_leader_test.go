@@ -22,7 +22,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -318,10 +317,7 @@ func TestRecoveryAfterManyElectionsWithALiftedMinimumStoresNoRefusedBid(t *testi
 	devnettest.StopNodes(r.otherVoters...)
 	r.GetNodes(network.RoleKeyper)[0].Start()
 	r.recoverFrom(r.deposed, r.otherVoters)
-	verdict := r.fetchVerdict(r.deposed, r.refused)
-	knownbug.ExpectFailure(t, "with the keyper minimum lifted, a refused bid returns after more elections than the registry's record names", func(t require.TestingT) {
-		require.Nil(t, verdict.GetReceipt())
-	})
+	require.Nil(t, r.fetchVerdict(r.deposed, r.refused).GetReceipt())
 }
 
 // The other voters get their triggers from the keyper, and close the round in a term of which the registry hears nothing.

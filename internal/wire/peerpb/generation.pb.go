@@ -637,7 +637,9 @@ type GenerationResponse struct {
 	// The node's operator has lifted the keyper minimum.
 	IsMinimumLifted bool `protobuf:"varint,9,opt,name=is_minimum_lifted,json=isMinimumLifted,proto3" json:"is_minimum_lifted,omitempty"`
 	// A random number of the node's process, or 0 if it does not lack the keypers' copy of this market's record.
-	StartToken    uint64 `protobuf:"fixed64,10,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
+	StartToken uint64 `protobuf:"fixed64,10,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
+	// Those of the node's Revocations. A response has them if it has `revocations`.
+	TermStarts    []*TermStart `protobuf:"bytes,11,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *GenerationResponse) GetStartToken() uint64 {
 	return 0
 }
 
+func (x *GenerationResponse) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A trader's identity or a credential's ID.
@@ -840,8 +849,10 @@ func (x *Revocation) GetBidsPerSecond() uint32 {
 
 // A gateway's request, and a registry node's file.
 type Revocations struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revocations []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// The starts that a record has no room for. The keypers' register has none.
+	TermStarts    []*TermStart `protobuf:"bytes,2,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +890,13 @@ func (*Revocations) Descriptor() ([]byte, []int) {
 func (x *Revocations) GetRevocations() []*Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *Revocations) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
 	}
 	return nil
 }
@@ -1073,7 +1091,7 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x14has_all_reservations\x18\x06 \x01(\bR\x12hasAllReservations\x12\x1f\n" +
 	"\vawaits_sync\x18\a \x01(\bR\n" +
 	"awaitsSync\x120\n" +
-	"\x14vouched_start_tokens\x18\b \x03(\x06R\x12vouchedStartTokens\"\xde\x03\n" +
+	"\x14vouched_start_tokens\x18\b \x03(\x06R\x12vouchedStartTokens\"\x9a\x04\n" +
 	"\x12GenerationResponse\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x120\n" +
@@ -1086,7 +1104,9 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x11is_minimum_lifted\x18\t \x01(\bR\x0fisMinimumLifted\x12\x1f\n" +
 	"\vstart_token\x18\n" +
 	" \x01(\x06R\n" +
-	"startToken\"\x85\x02\n" +
+	"startToken\x12:\n" +
+	"\vterm_starts\x18\v \x03(\v2\x19.tuvalo.peer.v1.TermStartR\n" +
+	"termStarts\"\x85\x02\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\fR\asubject\x12\x1e\n" +
@@ -1097,9 +1117,11 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\ris_credential\x18\x04 \x01(\bR\fisCredential\x12+\n" +
 	"\x11previous_revision\x18\x05 \x01(\x04R\x10previousRevision\x12'\n" +
 	"\x0fenrolled_trader\x18\x06 \x01(\fR\x0eenrolledTrader\x12&\n" +
-	"\x0fbids_per_second\x18\a \x01(\rR\rbidsPerSecond\"K\n" +
+	"\x0fbids_per_second\x18\a \x01(\rR\rbidsPerSecond\"\x87\x01\n" +
 	"\vRevocations\x12<\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\x9a\x04\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\x12:\n" +
+	"\vterm_starts\x18\x02 \x03(\v2\x19.tuvalo.peer.v1.TermStartR\n" +
+	"termStarts\"\x9a\x04\n" +
 	"\x0fGenerationTable\x12F\n" +
 	"\arecords\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationTable.RecordsEntryR\arecords\x12(\n" +
 	"\x10has_merged_peers\x18\x02 \x01(\bR\x0ehasMergedPeers\x123\n" +
@@ -1158,19 +1180,21 @@ var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
 	0,  // 5: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
 	0,  // 6: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
 	8,  // 7: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
-	8,  // 8: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
-	13, // 9: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	10, // 10: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
-	14, // 11: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	15, // 12: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	4,  // 13: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0,  // 14: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	7,  // 15: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	1,  // 8: tuvalo.peer.v1.GenerationResponse.term_starts:type_name -> tuvalo.peer.v1.TermStart
+	8,  // 9: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
+	1,  // 10: tuvalo.peer.v1.Revocations.term_starts:type_name -> tuvalo.peer.v1.TermStart
+	13, // 11: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	10, // 12: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
+	14, // 13: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	15, // 14: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	4,  // 15: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 16: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	7,  // 17: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
