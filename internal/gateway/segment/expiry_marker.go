@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -66,11 +64,10 @@ func writeExpiryMarker(files *fileSet, marker expiryMarker, isUpdate bool) error
 	case err != nil:
 		return err
 	case len(markers) == 0:
-		file, err := files.directory.GetNonBlockingFS().Create(marker.getPath(files), vfs.WriteCategoryUnspecified)
-		if err != nil {
+		if err := createEmptyFile(files, marker.getName()); err != nil {
 			return err
 		}
-		return file.Close()
+		return setDeletionsRecorded(files)
 	case isUpdate:
 		if markers[0].forkID == marker.forkID { // After a restart, the applied state can lack these for a while.
 			marker.auctions = marker.auctions.Union(markers[0].auctions).FillSmallestGaps(maxMarkedRangeCount)

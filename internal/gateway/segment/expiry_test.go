@@ -15,7 +15,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -216,7 +215,55 @@ func TestSegmentThatAFullDiskHasDeletedWithoutARenameIsNotDamage(t *testing.T) {
 
 		damage, err := Verify(Config{Directory: s.directory}, storedView)
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "store verify reports the files that a full copy-on-write disk has deleted", func(t require.TestingT) { require.Empty(t, damage) })
+		require.Empty(t, damage)
+	})
+}
+
+func TestUnrecordedExpiryExcusesOnlyTheOldestPacksUntilItIsStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := faultfs.NewCrashFS(1)
+		disk := faultfs.NewQuotaFS(fileSystem)
+		s := openPackedStore(t, disk)
+		s.directory.RetryWhileFull(t.Context())
+		const expired, retained, lost network.Round = 1, 2000, 3000
+		for number, round := range []network.Round{expired, retained, lost} {
+			appendToRound(t, s, round, number, time.Time{})
+		}
+		require.NoError(t, s.Sync())
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		storedView := s.view
+		storedView.Extents = maps.Clone(storedView.Extents)
+		countDamagedFiles := func() int {
+			findings, err := Verify(Config{Directory: s.directory}, storedView)
+			require.NoError(t, err)
+			return len(findings)
+		}
+
+		disk.SetFree(0, 0)
+		fileSystem.SetHook(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpRename {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		var write errgroup.Group
+		write.Go(func() error { return s.directory.WriteFile("log", nil) })
+		synctest.Wait()
+		s.LearnExpiry(0, retained-1)
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		fileSystem.SetHook(nil)
+		disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)
+		require.NoError(t, write.Wait())
+		require.Zero(t, countDamagedFiles())
+		require.NoError(t, s.directory.RemoveFile(s.files.packs.GetPackName(lost)))
+		require.Equal(t, 1, countDamagedFiles())
+
+		require.NoError(t, s.Sync())
+		time.Sleep(auctionRemovalDelay)
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		require.Equal(t, 1, countDamagedFiles())
+		require.NoError(t, s.directory.RemoveFile(s.files.packs.GetPackName(retained)))
+		require.Equal(t, 2, countDamagedFiles())
 	})
 }
 

@@ -103,11 +103,13 @@ func (r *remover) removeRounds(ctx context.Context, removedThrough network.Round
 		r.markedAt, r.isMarkerCleared = time.Now(), false
 		marker.auctions = r.auctions.numbers.FillSmallestGaps(maxMarkedRangeCount)
 	} else if !r.isMarkerCleared && time.Since(r.markedAt) >= auctionRemovalDelay {
-		r.isMarkerCleared = clearMarkedAuctions(r.files) == nil
+		r.isMarkerCleared = clearMarkedAuctions(r.files) == nil && setDeletionsRecorded(r.files) == nil
 	}
 	if isDiskFull || !r.hasMarker {
 		// A failure must not prevent the removals that free the disk.
-		r.hasMarker = writeExpiryMarker(r.files, marker, isDiskFull) == nil
+		if r.hasMarker = writeExpiryMarker(r.files, marker, isDiskFull) == nil; !r.hasMarker && isDiskFull {
+			clearDeletionsRecorded(r.files)
+		}
 	}
 	through := marker.through
 	isExpired := func(round network.Round) bool { return round <= through || isAuctionIn(r.auctions.numbers, round) }

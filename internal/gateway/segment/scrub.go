@@ -128,6 +128,8 @@ func Verify(config Config, view View) ([]datadir.Damage, error) {
 	if failure = cmp.Or(failure, err); len(packs) > 0 {
 		s.files.setPackRoundCount(packs[0].Count())
 	}
+	unrecorded, err := listUnrecordedExpiry(s.files, packs)
+	failure = cmp.Or(failure, err)
 	record := func(name string, err error) bool {
 		if datadir.IsLost(err) {
 			findings = append(findings, datadir.NewDamage(name, err))
@@ -159,7 +161,8 @@ func Verify(config Config, view View) ([]datadir.Damage, error) {
 		if err == nil && size > 0 && name != s.files.getFileName(id) {
 			requiredIndexes[s.files.packs.GetIndexName(id.Round)] = true
 		}
-		return err == nil || errors.Is(err, datadir.ErrNotFound) && isAuctionIn(stored.expiredAuctions, id.Round) || record(name, err)
+		mayBeExpired := isAuctionIn(stored.expiredAuctions, id.Round) || id.Kind == KindBids && unrecorded.Contains(id.Round)
+		return err == nil || errors.Is(err, datadir.ErrNotFound) && mayBeExpired || record(name, err)
 	})
 	for name := range requiredIndexes {
 		if _, err := s.directory.FS.Stat(s.directory.Join(name)); errors.Is(err, datadir.ErrNotFound) {

@@ -35,6 +35,7 @@
 //	history/inventory       what this disk has synced; every segment is verified and written again
 //	history/divergence*     where records of a superseded history may be, twice; without both, every segment is assumed to have some
 //	history/expired-*       the last round and the auctions that a full disk has deleted; created again
+//	history/deletions-*     whether that name is up to date (unrecorded_expiry.go); created again
 //	history/unreadable/     files that were replaced because of a read error; see unreadable.go
 //	history/superseded-*/   rounds in which this gateway was ahead of a rebuilt group; expired as usual
 package segment
