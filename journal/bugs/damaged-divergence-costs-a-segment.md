@@ -13,4 +13,8 @@
 **Still open.** Damage to both files has the old effect. An intact round is also discarded if it has lost its settlement and has neither an anchor nor an ID index,
 because nothing then shows that its file is whole. That needs each closed round's extent in its pack, a change of the format that was not tried.
 
+**Tried: trust the file.** A salvage accepted such a round if no copy had a byte after its last intact record. The expected failure then passed, but three other tests failed, among them
+`repair.TestSalvageRefusesATruncatedFileWithoutAnchorOrIDIndex`: a file that is cut between two records was served as the whole round, without a mark. The two files look the same, so the change was dropped.
+Without both divergence files, a superseded record and a current one look the same too.
+
 **Tests.** `segment.TestSalvageDistrustsTheArchiveOnlyIfBothDivergenceFilesAreDamaged`. `repair.TestSalvageKeepsAnIntactRoundWithoutAnAnchorOrAnIDIndex` is an expected failure.

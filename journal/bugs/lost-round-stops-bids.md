@@ -32,6 +32,8 @@ A bid of a lost round is now unknown unless its own round has a record. The same
 
 A lookup now returns every bid with the ID: the first as before, and the others as `later_receipts`. Both SDKs and `bid lookup` ask for those. A caller that does not still gets the error, because one receipt would deny the other bid.
 A round in the request was rejected, because a trader who has only the ID would still fail. The reuse itself cannot be refused: nobody knows the lost IDs, so that would stop all bids again.
+An ID is any 16 bytes, so while the round is lost, every new bid looks the same whether or not that round has its ID. Dropping one of the two after the restore would lose an acknowledged bid,
+and ignoring the restored file would lose the round. So no fix both admits bids and keeps each one.
 
 ## Tests
 

@@ -25,7 +25,7 @@ If the survivor's whole log does not reach the last missing revision, or every t
 | Refuse an enrolment that the witnesses have not copied | A registry with full disks would stop enrolments. The copy gets 2 s instead, and a missing one is reported |
 | Clear the warning at the next enrolment | A program's routine enrolment would hide it |
 | All changes at the keypers, as a log with range sync | Not built. A keyper has at most four registers for a market, all in use, and treats their values as opaque. It needs a new store with its own refill and hand-over |
-| A higher limit than 128 | Not built. Each change sends the whole register to every keyper: 1,024 revocations would be 3 MB for 64 keypers |
+| A higher limit than 128 | Tried; see below |
 
 **Compatibility.** An entry has the form of an empty span, which older nodes drop. A change at an older gateway is a missing revision, and so is reported.
 The recovery has two new commands, which need data format 6.
@@ -35,5 +35,17 @@ The recovery has two new commands, which need data format 6.
 **What remains.** After a restore of both groups, only the last 128 revocations and 128 log entries survive. Beyond that, enrolments are lost or every trader is revoked, with the report.
 `TestRestoreReportsEnrolmentsWithoutACopy` and `TestRestoreReportsThatItRevokesEveryTrader` have an expected failure for each.
 A second recovery from the same old disks stops at the revisions that the first one skipped, and reports that.
+
+**Tried: a higher limit.** A register holds 256 KiB, and each change sends all of it to every keyper. We raised the limit, and measured a full register:
+
+| Limit | Bytes | One change for 64 keypers |
+|---|---|---|
+| 128 | 12,354 | 0.8 MB |
+| 1,024 | 100,162 | 6.4 MB |
+| 2,048 | 200,514 | 12.8 MB |
+| 4,096 | 401,218 | Does not fit |
+
+One request can enrol 10,000 traders, so no limit that fits holds even a single change. A higher one also makes each enrolment's copy more likely to miss its 2 s, which loses it too. The limit stays.
+Without a new store at the keypers no fix is possible, because both restored groups have only the backup's traders.
 
 **Tests.** In `recoverytest`, `TestRestoreKeepsAcknowledgedEnrolments` and those two failed before.

@@ -53,5 +53,15 @@ The scenarios' checker had excused that refusal, and now reports it.
 `TestRecoveryFromARemovedGatewayAfterManyElectionsStoresNoRefusedBid` and `TestRecoveryAfterAnUnreportedTermStoresNoRefusedBid` failed before their fixes. So did
 `TestBidIsRefusedAsTooLateOnlyOnceTheCloseIsConfirmed` and `TestRecoveryFromARestoredBackupAfterManyElectionsStoresNoRefusedBid`. With 13 elections the latter passed without the fix, so it holds 26.
 
-**Still open.** While the keyper minimum is lifted, only the registry's record names the terms, and it keeps the last 44. After more elections, a recovery from the deposed leader commits the refused bid in a marked round.
-A model-run tester showed that on separate processes. No fix was tried. `TestRecoveryAfterManyElectionsWithALiftedMinimumStoresNoRefusedBid` is an expected failure.
+**With a lifted minimum.** Only the registry's record then named the terms, and it keeps the last 44. After more elections, a recovery from the deposed leader committed the refused bid in a marked round.
+A model-run tester showed that on separate processes. Once the record has 12 starts, each new leader now also copies all that it knows to the registry's file of the market's revocations, which keeps 5,000.
+That file is already synced, pulled by new nodes and read by each recovery, so no call or file is new. No answer waits for the copy: a start stays in the record for 44 terms, and each of their leaders repeats it.
+
+| Option | Verdict |
+|---|---|
+| A larger record | It travels with each receipt, and released nodes refuse one above 12 KiB |
+| Combine old starts, as those of generations are | A later term with an earlier index drops acknowledged entries |
+| **The file of the revocations** | Built. It costs one synced write of that file at each registry node per election |
+
+`TestRecoveryAfterManyElectionsWithALiftedMinimumStoresNoRefusedBid` failed before. So did a script on separate processes, with 50 elections and a crash of the registry, which now passes.
+A registry node of the fifth version drops the copy.

@@ -22,4 +22,8 @@ Gateways already stored a proposal that they were sent, and approvals are signed
 No running node then knows of it, so nothing reports it. `committee status` lists the approvers, and an approval can be repeated.
 `TestRestoredRegistryKeepsAddressApprovalsThatNoOtherNodeGot` is an expected failure.
 
+**Why no fix keeps such an approval.** Only registry nodes ran when it was given, and the restore replaces all their disks. Every node is then as if the approval had never been sent, and it cannot be made again without its keyper's key.
+So the only other choice is not to acknowledge it. That is the table's first two options, and would also need a starting registry to wait for the gateways.
+Keypers that have all moved could then not be reached again until the exchange returns, which would stop the releases of every market. The loss costs a repeated command.
+
 **Tests.** `registry.TestRestoredRegistryTakesAddressApprovalsFromTheGateways` and `TestReturningKeypersGetTheAddressApprovalsOfTheirOutage` failed before.

@@ -14,6 +14,11 @@
 | A marked round stores no times | Every new bid of that round, or of a whole auction, loses its time, and the two answers still differ |
 | The witnesses store each bid's time | Every bid would add a record at the registry and at 22 keypers, which now store one log position for any number of bids |
 
+**Why the gateways cannot fix it.** Take two runs that differ only in when the first copy arrived. After the restore, every node has the same disk in both, and gets the same resent bytes.
+So it gives both runs one answer, which differs from the first receipt in at least one. Nor can it refuse only such bids, because a third run without a first copy looks the same.
+That leaves the table's options: the time comes from the trader, is withheld from every bid of a marked round, or is stored at the witnesses for every bid.
+At 10,000 bids/s and 24 bytes a bid, the last sends 10 MB/s to 43 keypers, and needs a log there that a register of 256 KiB cannot replace.
+
 The second time is true: it is when the stored copy arrived, and it agrees with the bid's position in the round. The first receipt stays valid.
 
 **Test.** `recoverytest.TestResentBidKeepsItsReceiptTimeAfterARecoveryHasLostIt` is an expected failure.
