@@ -43,7 +43,7 @@ func (s *server) listLostBoards(sharings *auction.Sharings) []*peerpb.RegistryEp
 }
 
 // checkBoardCopies reports the first board that this node lacks as a problem, or as a warning if waiting for it would not help:
-// if the keyper minimum is lifted, or if it is that of an auction key that no keyper can supply, which stops no round.
+// if the keyper minimum is lifted, or if it is that of an auction key that no keyper can supply or of a lost predecessor, which stop no round.
 func (s *server) checkBoardCopies() (problem, warning error) {
 	for _, lost := range s.listLostBoards(s.readSharings()) {
 		cause := errBoardNotCopied
@@ -57,13 +57,23 @@ func (s *server) checkBoardCopies() (problem, warning error) {
 		}
 		wakeup.Signal(s.boardCopyDue)
 		err := fmt.Errorf("the node has not stored the board of epoch %d (%w); start the keypers, and keep their disks until it has", lost.GetEpoch(), cause)
-		if s.keypers.IsLifted() || network.Epoch(lost.GetEpoch()) >= auction.FirstEpoch && errors.Is(cause, errBoardAbsent) {
+		if s.keypers.IsLifted() || network.Epoch(lost.GetEpoch()) >= auction.FirstEpoch && errors.Is(cause, errBoardAbsent) ||
+			!errors.Is(cause, errBoardNotCopied) && s.isLostPredecessor(lost.GetRosterVersion()) {
 			warning = cmp.Or(warning, err)
 		} else {
 			problem = cmp.Or(problem, err)
 		}
 	}
 	return problem, warning
+}
+
+// isLostPredecessor reports whether another committee has taken over from that of rosterVersion, and too few of the latter's keypers are reachable to supply a board.
+func (s *server) isLostPredecessor(rosterVersion uint64) bool {
+	latest, _ := s.follower.GetTrigger()
+	serving, entryErr := s.follower.GetEntry(latest.GetRound())
+	committee, err := s.follower.GetChain().GetRoster(rosterVersion)
+	return entryErr == nil && err == nil && rosterVersion < serving.Epoch.Roster.Version &&
+		schedule.ChangesCommittee(committee, serving.Epoch.Roster) && s.keypers.CheckCommittee(committee) != nil
 }
 
 // runBoardCopies stores a board for each restored epoch, until that epoch is erased.

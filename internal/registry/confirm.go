@@ -42,6 +42,7 @@ type confirmer struct {
 	proposalCalls singleflight.Group
 	// confirmedDigests maps the network.Hash of a pending roster to the digest of its confirmed approvals.
 	confirmedDigests sync.Map
+	keyperMarks      keyperMarks
 }
 
 // run confirms each roster and assignment that this node gets.
@@ -79,7 +80,10 @@ func (c *confirmer) copyProposal(ctx context.Context, proposal *schedule.Proposa
 func (c *confirmer) confirm(ctx context.Context, sendCopy registrysync.CopyCall) error {
 	keyperErr := c.callCommittees(func(committee *network.Roster) error {
 		return c.keypers.ConfirmWithMinimum(ctx, committee, func(ctx context.Context, keyper network.Identity) error {
-			_, err := sendCopy(ctx, keyper)
+			response, err := sendCopy(ctx, keyper)
+			if err == nil {
+				c.keyperMarks.recordRound(keyper, network.Round(response.GetConfirmedRound()))
+			}
 			return err
 		})
 	})
@@ -113,11 +117,13 @@ func (c *confirmer) callCommittees(call func(*network.Roster) error) error {
 
 // listCommittees returns the committees from that of the last confirmed assignment to the newest. A restored node reads
 // the newest committee that it knows, so it has to hear of each later one from its predecessor.
+// A restore lowers this node's own mark, so that of the newest committee counts too.
 func (c *confirmer) listCommittees() ([]*network.Roster, error) {
 	f := c.follower
 	committees := []*network.Roster{f.GetNewestCommittee()}
 	first, last := f.GetScheduledRange()
-	for round := max(first, f.GetConfirmedMark().LastRound, f.GetErasure().LastRound+1); round <= last; {
+	confirmedRound := max(f.GetConfirmedMark().LastRound, c.keyperMarks.findSupportedRound(committees[0]))
+	for round := max(first, confirmedRound, f.GetErasure().LastRound+1); round <= last; {
 		entry, err := f.GetEntry(round)
 		if err != nil || entry.Epoch.Roster.Version >= committees[0].Version {
 			return committees, err

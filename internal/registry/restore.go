@@ -127,8 +127,8 @@ func (s *server) ReportRebuild(ctx context.Context) *tuvalov1.RecoverGroupRespon
 	if s.needsRestore() || !s.isLogReplayed.Load() {
 		return nil
 	}
-	// Only a current auction log names every long-term key that needs a board.
-	if _, err := s.auctions.Survey(ctx, network.RoleKeyper); err != nil && !s.keypers.IsLifted() {
+	// Only a current auction log names every long-term key that needs a board. Waiting for a lost committee would not make it current.
+	if _, err := s.auctions.Survey(ctx, network.RoleKeyper); err != nil && !s.keypers.IsLifted() && !s.auctions.SurveyNeedsCommittee(s.isLostPredecessor) {
 		return nil
 	}
 	if problem, _ := s.checkBoardCopies(); problem != nil {

@@ -87,6 +87,12 @@ func (l *Log) checkQuorum(role network.Role, answered []network.Identity) error 
 	return err
 }
 
+// SurveyNeedsCommittee reports whether a Survey of the keypers needs a quorum of a roster version that isSelected accepts.
+func (l *Log) SurveyNeedsCommittee(isSelected func(rosterVersion uint64) bool) bool {
+	rosters, _ := l.listSurveyedRosters(network.RoleKeyper) // An error leaves none.
+	return slices.ContainsFunc(rosters, func(roster *network.Roster) bool { return isSelected(roster.Version) })
+}
+
 func (l *Log) listSurveyedRosters(role network.Role) ([]*network.Roster, error) {
 	chain := l.follower.GetChain()
 	if role == network.RoleRegistry {

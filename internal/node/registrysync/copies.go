@@ -59,7 +59,9 @@ func (f *Follower) serveCopy(ctx context.Context, from network.Identity, encoded
 }
 
 func (f *Follower) answerCopy(ctx context.Context, from network.Identity, request *peerpb.ScheduleCopyRequest) (*peerpb.ScheduleCopyResponse, error) {
-	response := &peerpb.ScheduleCopyResponse{IsCurrent: f.heads.isCurrent.Load(), IsMinimumLifted: f.isMinimumLifted()}
+	response := &peerpb.ScheduleCopyResponse{
+		IsCurrent: f.heads.isCurrent.Load(), IsMinimumLifted: f.isMinimumLifted(), ConfirmedRound: uint64(f.GetConfirmedMark().LastRound),
+	}
 	return response, f.storeCopy(ctx, from, request)
 }
 

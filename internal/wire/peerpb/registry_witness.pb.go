@@ -78,13 +78,16 @@ func (x *ScheduleCopyRequest) GetProposal() *RegistryProposal {
 	return nil
 }
 
-// Only a registry node sets these fields, from before it has compared the request with its own copy.
+// These fields are from before the node has compared the request with its own copy.
 type ScheduleCopyResponse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	IsCurrent       bool                   `protobuf:"varint,1,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	IsMinimumLifted bool                   `protobuf:"varint,2,opt,name=is_minimum_lifted,json=isMinimumLifted,proto3" json:"is_minimum_lifted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only a registry node sets these two.
+	IsCurrent       bool `protobuf:"varint,1,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	IsMinimumLifted bool `protobuf:"varint,2,opt,name=is_minimum_lifted,json=isMinimumLifted,proto3" json:"is_minimum_lifted,omitempty"`
+	// The last round of the node's confirmed mark, from wire level 6 on.
+	ConfirmedRound uint64 `protobuf:"varint,3,opt,name=confirmed_round,json=confirmedRound,proto3" json:"confirmed_round,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScheduleCopyResponse) Reset() {
@@ -129,6 +132,13 @@ func (x *ScheduleCopyResponse) GetIsMinimumLifted() bool {
 		return x.IsMinimumLifted
 	}
 	return false
+}
+
+func (x *ScheduleCopyResponse) GetConfirmedRound() uint64 {
+	if x != nil {
+		return x.ConfirmedRound
+	}
+	return 0
 }
 
 // The response is a RegistryProposal that has none of these digests, or an empty one.
@@ -263,11 +273,12 @@ const file_tuvalo_peer_v1_registry_witness_proto_rawDesc = "" +
 	"%tuvalo/peer/v1/registry_witness.proto\x12\x0etuvalo.peer.v1\x1a\x1atuvalo/peer/v1/board.proto\x1a\x1dtuvalo/peer/v1/schedule.proto\"\x85\x01\n" +
 	"\x13ScheduleCopyRequest\x120\n" +
 	"\x04head\x18\x01 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleHeadR\x04head\x12<\n" +
-	"\bproposal\x18\x02 \x01(\v2 .tuvalo.peer.v1.RegistryProposalR\bproposal\"a\n" +
+	"\bproposal\x18\x02 \x01(\v2 .tuvalo.peer.v1.RegistryProposalR\bproposal\"\x8a\x01\n" +
 	"\x14ScheduleCopyResponse\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x01 \x01(\bR\tisCurrent\x12*\n" +
-	"\x11is_minimum_lifted\x18\x02 \x01(\bR\x0fisMinimumLifted\"6\n" +
+	"\x11is_minimum_lifted\x18\x02 \x01(\bR\x0fisMinimumLifted\x12'\n" +
+	"\x0fconfirmed_round\x18\x03 \x01(\x04R\x0econfirmedRound\"6\n" +
 	"\x0fProposalRequest\x12#\n" +
 	"\rknown_digests\x18\x01 \x03(\fR\fknownDigests\"\xd6\x01\n" +
 	"\x0eRegistryRecord\x12\x12\n" +
