@@ -14,6 +14,7 @@ Every deletion worked. So repeating the rename would not help, and the store now
 Without the flag, `store verify` excuses absent bid files before the oldest stored one, and those of auctions. The gateway creates the flag again once it has had space for 30 s.
 
 That costs two more inodes. While the flag is absent, `store verify` also misses a real loss of just those files, which the gateway fetches again.
+On separate processes with such a disk, the false report showed before this fix, and in neither of two runs after it. In a third the gateway exited on the full disk, and its log was not kept.
 
 Tests: `TestAbsentSegmentOnAFullDiskIsNotReportedAsDamage` and `TestSegmentThatAFullDiskHasDeletedIsNotDamageAfterAStop`.
 `TestSegmentThatAFullDiskHasDeletedWithoutARenameIsNotDamage` and `TestUnrecordedExpiryExcusesOnlyTheOldestPacksUntilItIsStored` fail without the flag.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // A full copy-on-write file system can refuse the rename of the expiryMarker, and allow only deletions. The store then deletes the
@@ -53,6 +52,6 @@ func listUnrecordedExpiry(files *fileSet, packs []roundset.Range) (roundset.Set,
 	for _, rounds := range packs {
 		firstRounds = append(firstRounds, rounds.First)
 	}
-	firstStored := slices.Min(append(firstRounds, network.Round(setkey.MaxRound+1)))
+	firstStored := slices.Min(append(firstRounds, setkey.MaxRound+1))
 	return roundset.New(1, max(firstStored, 1)-1).Union(roundset.New(setkey.MaxRound+1, roundset.MaxRound)), err
 }
