@@ -18,6 +18,7 @@ type submitLatencies struct {
 	mutex sync.Mutex
 	// mean is a moving average over all gateways, and deviation that of the samples' distance from it.
 	mean, deviation time.Duration
+	recurrence      latencyRecurrence
 	gateways        map[*endpoint]gatewayLatency
 	// pinned gets the ordered bids.
 	pinned atomic.Pointer[endpoint]
@@ -40,11 +41,14 @@ func (l *submitLatencies) getMean() time.Duration {
 	return l.mean
 }
 
-// estimateHighLatency returns a time that few requests exceed, or 0 before the first sample.
-func (l *submitLatencies) estimateHighLatency() time.Duration {
+// estimateHighLatency returns a time that few requests exceed, or firstLatency before the first sample.
+func (l *submitLatencies) estimateHighLatency(firstLatency time.Duration) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.mean + 2*l.deviation
+	if l.mean == 0 {
+		return firstLatency
+	}
+	return l.recurrence.limitEstimate(l.mean+2*l.deviation, firstLatency)
 }
 
 func (l *submitLatencies) addSample(gateway *endpoint, sample time.Duration) {
@@ -63,6 +67,7 @@ func (l *submitLatencies) addSample(gateway *endpoint, sample time.Duration) {
 	l.mean = cmp.Or(l.mean, sample)
 	l.deviation += ((sample - l.mean).Abs() - l.deviation) / 16
 	l.mean, l.gateways[gateway] = l.mean+(sample-l.mean)/16, latency
+	l.recurrence.addSample(sample, l.mean+2*l.deviation)
 }
 
 // preferNear puts the healthy gateways of the nearest region first. Bids for a farther one would cross the

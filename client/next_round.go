@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -58,7 +57,7 @@ func (c *Client) FindNextRound(ctx context.Context, delay time.Duration) (networ
 			return 0, err
 		}
 		trigger := c.triggers.latest.Load()
-		latency := cmp.Or(c.latency.estimateHighLatency(), o.firstLatency)
+		latency := c.latency.estimateHighLatency(o.firstLatency)
 		storedAt := o.networkTime.Add(time.Since(o.receivedAt) + delay + latency + nextRoundSlack)
 		lastMissed := max(c.genesis.GetDueRound(storedAt.Add(max(o.cutoffMargin, c.triggers.sendMargin))), o.CutoffRound, o.FirstScheduledRound-1)
 		// getLastDueRound takes a forward step of the wall clock for a suspension, and forgets a small lead. A session never returns to an earlier round.

@@ -174,7 +174,7 @@ export class Client {
   async findNextRound(options?: CallOptions): Promise<number> {
     return this.#findRoundAfter(1, options, ({ status, latencyMs }) => {
       // A close and its offer cross the same links as a bid and its probe.
-      const submissionMs = this.#submitter.highLatencyMs || latencyMs + Math.min(status.neededMarginMs, MAX_FIRST_LATENCY_MS);
+      const submissionMs = this.#submitter.highLatency.estimateMs(latencyMs + Math.min(status.neededMarginMs, MAX_FIRST_LATENCY_MS));
       return this.#encapsulationMs + submissionMs + NEXT_ROUND_SLACK_MS;
     });
   }

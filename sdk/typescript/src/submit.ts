@@ -5,6 +5,7 @@ import { pollUntilAborted, Scope } from "./deadline.js";
 import { createExposureError, deliveries, isExposed, isUnsent } from "./due-rounds.js";
 import { hasCause, HttpStatusError, type Limit, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
 import { Limit as WireLimit, type Refusal, RefusalReason as WireReason, type SubmitBidsResponse, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
+import { HighLatency } from "./high-latency.js";
 import { type Endpoint, HEDGE_DELAY_MS, type NodePool } from "./nodes.js";
 import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Receipt, verifyReceipt } from "./statements.js";
@@ -92,8 +93,7 @@ export class Submitter {
   readonly #window = new UploadWindow();
   /** A moving average. The hedge delay grows with it, so that overload is not multiplied. */
   #meanLatencyMs = 0;
-  /** A time that few requests exceed, or 0 before the first answer. It rises faster than it falls. */
-  highLatencyMs = 0;
+  readonly highLatency = new HighLatency();
   /** Falls when a proxy refuses a smaller request. */
   #maxBatchBytes = MAX_BATCH_BYTES;
   #warnedAtMs = -Infinity;
@@ -200,8 +200,7 @@ export class Submitter {
     const { verdicts, incompleteRounds, incompleteAuctionVerdicts } = response;
     const latencyMs = performance.now() - startMs;
     this.#meanLatencyMs += (latencyMs - this.#meanLatencyMs) / 16;
-    this.highLatencyMs ||= latencyMs;
-    this.highLatencyMs += (latencyMs - this.highLatencyMs) / (latencyMs > this.highLatencyMs ? 4 : 16);
+    this.highLatency.addSample(latencyMs);
     this.#warnOfIncompleteRound(incompleteRounds[0] ?? sent[incompleteAuctionVerdicts[0]]?.bid.round);
     const checkSigner = (signer: string) => this.nodes.requireCurrentGateway(gateway, signal, signer);
     // verifyAnswer may repeat its function, and a refusal must be counted only once.
