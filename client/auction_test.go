@@ -43,6 +43,8 @@ type mockAuctions struct {
 	answerCommand func(context.Context) *tuvalov1.AuctionRefusal
 	isUndecided   bool
 	cutoffMargin  time.Duration
+	// lostKeyName is the auction whose key is lost.
+	lostKeyName atomic.Value
 	// queryCount counts the calls of GetAuction and ListAuctions. Each waits for beforeQuery, if that is set.
 	queryCount  atomic.Int32
 	beforeQuery atomic.Pointer[func(_ context.Context, knownVersion uint64)]
@@ -111,6 +113,7 @@ func (m *mockAuctions) ListAuctions(ctx context.Context, request *connect.Reques
 			response.Auctions = append(response.Auctions, &tuvalov1.AuctionSummary{
 				Name: listed.Name, Number: uint64(listed.Number), Identity: listed.Identity[:], Version: listed.Version,
 				Status: tuvalov1.AuctionStatus_AUCTION_STATUS_SCHEDULED, ClosingRounds: []uint64{uint64(listed.GetClosingRound())},
+				KeyLost: m.lostKeyName.Load() == listed.Name,
 			})
 		}
 	}
@@ -119,6 +122,11 @@ func (m *mockAuctions) ListAuctions(ctx context.Context, request *connect.Reques
 
 func (m *mockAuctions) GetAuction(ctx context.Context, request *connect.Request[tuvalov1.GetAuctionRequest],
 ) (*connect.Response[tuvalov1.GetAuctionResponse], error) {
+	if request.Msg.GetKnownVersion() > 0 && m.lostKeyName.Load() == request.Msg.GetName() {
+		refusal := connect.NewError(connect.CodeFailedPrecondition, auction.ErrKeyLost)
+		refusal.AddDetail(check(connect.NewErrorDetail(&tuvalov1.AuctionKeyLost{})))
+		return nil, refusal
+	}
 	m.recordQuery(ctx, request.Msg.GetKnownVersion())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -382,6 +390,35 @@ func TestManyWaitsForAnAuctionHoldFewLongPolls(t *testing.T) {
 	m.changeTender(auction.ActionCancel, 0, 0)
 	close(changed)
 	waits.Wait()
+}
+
+func TestWaitWithoutALongPollFailsOnceTheKeyIsLost(t *testing.T) {
+	t.Parallel()
+	const maxPollCount = 8
+	m := startMockAuctions(t)
+	tender := m.createAuction(t, time.Hour)
+	m.updateLog(func() {
+		m.log.CommitCommands(m.log.State.GetRound(), m.log.NewCreate("keyless", tender.OpeningRound, tender.OpeningRound+100))
+	})
+	ctx, cancel := context.WithCancel(devnettest.NewContext(t))
+	var waits sync.WaitGroup
+	defer waits.Wait()
+	defer cancel()
+	keyless := check(m.client.GetAuction(ctx, "keyless"))
+	var pollCount atomic.Int32
+	m.beforeQuery.Store(new(func(ctx context.Context, knownVersion uint64) {
+		if knownVersion > 0 {
+			pollCount.Add(1)
+			<-ctx.Done()
+		}
+	}))
+	for range maxPollCount {
+		waits.Go(func() { _, _ = tender.WaitChange(ctx) })
+	}
+	wait.Until(t, wait.NewCheck("all long polls", func() bool { return pollCount.Load() >= maxPollCount }))
+	m.lostKeyName.Store("keyless")
+	_, err := keyless.WaitChange(ctx)
+	require.ErrorIs(t, err, client.ErrAuctionKeyLost)
 }
 
 // The mock network has triggered round 7, an hour before the local clock would.

@@ -58,7 +58,7 @@ func (q *sharedQuery[T]) fetchResult(
 // auctionWaits bounds the requests of a client's waits for auctions.
 type auctionWaits struct {
 	polls, queries, retries *semaphore.Weighted
-	// pendingVersions maps the number of each pending auction to its version.
+	// pendingVersions maps the number of each pending auction to its version. It omits one whose key is lost, so that its poll starts and fails.
 	pendingVersions sharedQuery[map[uint64]uint64]
 }
 
@@ -87,7 +87,9 @@ func (c *Client) fetchPendingVersions(ctx context.Context) (map[uint64]uint64, e
 	listed, err := c.ListAuctions(ctx, true)
 	versions := make(map[uint64]uint64, len(listed))
 	for _, summary := range listed {
-		versions[summary.Number] = summary.Version
+		if !summary.IsKeyLost {
+			versions[summary.Number] = summary.Version
+		}
 	}
 	return versions, err
 }

@@ -34,13 +34,13 @@ export class AuctionListPoller {
 
   constructor(private readonly nodes: NodePool) {}
 
-  /** Waits for the next poll. Returns its gateway if that claims a later version than `known`, or its lock. */
+  /** Waits for the next poll. Returns its gateway if that claims a later version than `known`, its lock, or the loss of its key. */
   async pollChange(scope: Scope, known: KnownState): Promise<Endpoint | undefined> {
     const waiter = { ...known };
     this.#waiters.add(waiter);
     const listings = await this.#polls.runQuery(scope, "", (poll) => this.#fetchListings(poll)).finally(() => this.#waiters.delete(waiter));
     const listing = listings.get(known.number);
-    return listing && (listing.summary.version > known.version || listing.summary.status === AuctionStatus.LOCKED) ? listing.gateway : undefined;
+    return listing && (listing.summary.version > known.version || listing.summary.status === AuctionStatus.LOCKED || listing.summary.keyLost) ? listing.gateway : undefined;
   }
 
   async #fetchListings(scope: Scope): Promise<Map<number, Listing>> {

@@ -57,14 +57,17 @@ export class AuctionCache {
    */
   waitChange(caller: Scope, { name, number, version, openingRound }: Auction): Promise<Auction> {
     return this.#waits.runQuery(caller, `${number} ${version}`, async (scope) => {
+      // A wait has no due time, so further gateways join it only slowly.
+      const runLongPoll = () => this.#requestState(scope, name, version, { hedgesSingly: true, extraHedgeDelayMs: 2000 });
       while (this.#hasLongPoll) {
         const first = await this.#listPoller.pollChange(scope, { number, version, openingRound });
         const state = first && (await this.#queryState(scope, name, { first }));
         if (state && (state.version > version || !isPending(state))) return state;
+        // The gateways refuse this poll at once, unless the lock is due.
+        if (state?.keyLost) return runLongPoll();
       }
       this.#hasLongPoll = true;
-      // A wait has no due time, so further gateways join it only slowly.
-      return this.#requestState(scope, name, version, { hedgesSingly: true, extraHedgeDelayMs: 2000 }).finally(() => (this.#hasLongPoll = false));
+      return runLongPoll().finally(() => (this.#hasLongPoll = false));
     });
   }
 

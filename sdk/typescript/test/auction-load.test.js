@@ -1,9 +1,9 @@
 // Concurrent calls about auctions share their requests.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { fromBinary } from "@bufbuild/protobuf";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { defaultFetch } from "../dist/fetch-node.js";
-import { ListAuctionsRequestSchema } from "../dist/generated/tuvalo/v1/auction_pb.js";
+import { GetAuctionRequestSchema, GetAuctionResponseSchema, ListAuctionsRequestSchema, ListAuctionsResponseSchema } from "../dist/generated/tuvalo/v1/auction_pb.js";
 import { Client, parseBid, TraderKey } from "../dist/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
 
@@ -116,6 +116,42 @@ test("a watch sees a lock although the gateways cannot list an earlier auction",
       await waitUntil(`the first state of ${name}`, () => statuses.has(name));
     }
     await waitUntil("the watch sees the lock", () => statuses.get("locking") === "locked");
+  } finally {
+    controller.abort();
+    await Promise.all(watches);
+  }
+});
+
+test("a watch without the long poll fails once its auction's key is lost", async () => {
+  for (const name of ["healthy", "keyless"]) await runAuction(`create ${name} --close +3000`);
+  let isKeyLost = false;
+  const markKeyLoss = async (response, schema) => {
+    if (!response.ok) return response;
+    const answer = fromBinary(schema, new Uint8Array(await response.arrayBuffer()));
+    for (const summary of answer.auctions ?? [answer.auction]) summary.keyLost = summary.name === "keyless";
+    return new Response(toBinary(schema, answer), { headers: { "Content-Type": "application/proto" } });
+  };
+  const client = new Client(devnet.networkFile, {
+    async fetch(url, init) {
+      if (isKeyLost && url.endsWith("/ListAuctions")) return markKeyLoss(await defaultFetch(url, init), ListAuctionsResponseSchema);
+      const request = isKeyLost && url.endsWith("/GetAuction") && fromBinary(GetAuctionRequestSchema, init.body);
+      if (request?.name !== "keyless") return defaultFetch(url, init);
+      if (request.knownVersion === 0n) return markKeyLoss(await defaultFetch(url, init), GetAuctionResponseSchema);
+      return Response.json({ code: "failed_precondition", message: "auction key lost" }, { status: 400, headers: { "Tuvalo-Node": "1" } });
+    },
+  });
+  const [controller, statuses, watches] = [new AbortController(), new Map(), []];
+  try {
+    // The first watch takes the client's only long poll.
+    for (const name of ["healthy", "keyless"]) {
+      watches.push((async () => {
+        for await (const { status } of client.watchAuction(name, { signal: controller.signal })) statuses.set(name, status);
+      })().catch((error) => statuses.set(name, error.reason)));
+      await waitUntil(`the first state of ${name}`, () => statuses.has(name));
+    }
+    isKeyLost = true;
+    await waitUntil("the watch fails", () => statuses.get("keyless") === "auction_key_lost");
+    assert.equal(statuses.get("healthy"), "scheduled");
   } finally {
     controller.abort();
     await Promise.all(watches);
