@@ -83,7 +83,9 @@ func TestArchiverKeepsTheRoundsOfAMissingFileUntilTheyAreArchivedAgain(t *testin
 	removeFile(1)
 	// Without the file before it, the archiver cannot tell where the missing one begins.
 	repairFile := overwriteArchiveFile(t, directory, 0, 2)
-	c.requireOutput(run + " --count 1")
+	archiver := c.startProcess(run + " --count 1")
+	require.NoError(t, archiver.Wait(), archiver.readOutput("stderr"))
+	require.Contains(t, archiver.readOutput("stderr"), "may have the only copy")
 	repairFile()
 	require.Contains(t, c.listConsumers(), "archive.refill")
 	removeFile(2)

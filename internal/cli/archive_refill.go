@@ -149,8 +149,9 @@ func (r *archiveRefill) holdMissingFiles(ctx context.Context, findMissingFiles f
 		r.isComplete = r.isComplete && missing.Rounds.End <= held.NextRound
 		advice := "restore them, because the gateways no longer have their rounds"
 		if missing.Rounds.First >= held.NextRound {
-			advice = fmt.Sprintf("restore them, or move all later files away and give --ignore-head, "+
-				"which archives their rounds again; then restart this command, which removes consumer %s", r.name)
+			advice = fmt.Sprintf("restore them, and then restart this command, which removes consumer %s; "+
+				"after a recovery or a discard at the gateways, the later files may have the only copy of some bids, and must stay; "+
+				"otherwise you can instead move all later files away and give --ignore-head, which archives their rounds again", r.name)
 		} else if missing.Rounds.End > held.NextRound {
 			advice = fmt.Sprintf("restore them; the gateways have their rounds only from %d on, until consumer %s is removed", held.NextRound, r.name)
 		}
