@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -29,6 +31,9 @@ const (
 	maxListAge = 5 * time.Second
 	// listWarningDelay outlasts a gateway's timeouts, so that the warning has its error.
 	listWarningDelay = 15 * time.Second
+	// lockTimeout outlasts the locks that an outage of the keypers has delayed, so that their auctions are archived with their own rounds.
+	lockTimeout      = 15 * time.Second
+	lockPollInterval = 100 * time.Millisecond
 	// openingConcurrency auctions of one round are opened at once.
 	openingConcurrency = 4
 )
@@ -66,6 +71,8 @@ type trackedAuction struct {
 	checkRound network.Round
 	// isFinal is set once it is known to be locked or cancelled.
 	isFinal bool
+	// isOverdue is set while it is pending after checkRound, its opening round. The list shows when that ends.
+	isOverdue bool
 }
 
 // auctionSource is a *client.Client.
@@ -78,6 +85,7 @@ type auctionSource interface {
 // auctionTracker follows the market's auctions for a writer.
 type auctionTracker struct {
 	connection auctionSource
+	genesis    *network.Genesis
 	startRound network.Round
 	tracked    map[uint64]*trackedAuction
 	lastNumber uint64
@@ -87,12 +95,15 @@ type auctionTracker struct {
 	// resumed is the stored cursor. cursor caches the result of getCursor.
 	resumed auctionCursor
 	cursor  *auctionCursor
-	// onRetry is the writer's option OnAuctionRetry.
-	onRetry func(error)
+	// onRetry and onOverdue are the writer's options OnAuctionRetry and OnAuctionOverdue.
+	onRetry   func(error)
+	onOverdue func(name string, openingRound network.Round)
 }
 
 func newAuctionTracker(ctx context.Context, a *Archive, connection auctionSource) (*auctionTracker, error) {
-	t := &auctionTracker{connection: connection, startRound: a.origin.StartRound, tracked: map[uint64]*trackedAuction{}, undecidedRound: a.undecidedRound}
+	t := &auctionTracker{
+		connection: connection, genesis: a.chain.Genesis, startRound: a.origin.StartRound, tracked: map[uint64]*trackedAuction{}, undecidedRound: a.undecidedRound,
+	}
 	if err := a.loadCursor(ctx); err != nil || a.cursor == nil {
 		return t, err
 	}
@@ -154,33 +165,82 @@ func (t *auctionTracker) refreshList(ctx context.Context, round network.Round) e
 	// One that is no longer pending gets 0, so that takeEnded reads how it has ended.
 	for number, tracked := range t.tracked {
 		if !tracked.isFinal {
+			tracked.isOverdue = tracked.isOverdue && openingRounds[number] == tracked.checkRound
 			tracked.checkRound = openingRounds[number]
 		}
 	}
 	return err
 }
 
-// takeEnded returns the auctions to archive with round, which has opened. It waits for a lock that is overdue.
-func (t *auctionTracker) takeEnded(ctx context.Context, round network.Round) (ended []*client.Auction, _ error) {
-	if time.Since(t.listedAt) > maxListAge {
-		if err := t.refreshList(ctx, round); err != nil {
-			return nil, err
+// getOverdueRound returns the first opening round of an overdue auction, or 0.
+func (t *auctionTracker) getOverdueRound() (first network.Round) {
+	for _, tracked := range t.tracked {
+		if tracked.isOverdue && (first == 0 || tracked.checkRound < first) {
+			first = tracked.checkRound
 		}
 	}
+	return first
+}
+
+// getUndecidedRound returns the manifest's UndecidedRound.
+func (t *auctionTracker) getUndecidedRound() network.Round {
+	overdueRound := t.getOverdueRound()
+	if overdueRound == 0 {
+		return t.undecidedRound
+	}
+	return min(max(overdueRound, t.startRound), cmp.Or(t.undecidedRound, math.MaxUint64))
+}
+
+// takeEnded returns the auctions to archive with round, which has opened. One that is not locked within lockTimeout is left for a later round.
+func (t *auctionTracker) takeEnded(ctx context.Context, round network.Round) (ended []*client.Auction, _ error) {
+	// The consumer protects an overdue auction only through the round of its release, so no later round may pass on an earlier list.
+	needsList := time.Since(t.listedAt) > maxListAge || (t.getOverdueRound() != 0 && t.listedAt.Before(t.genesis.GetTriggerTime(round)))
+	for {
+		if needsList {
+			if err := t.refreshList(ctx, round); err != nil {
+				return nil, err
+			}
+		}
+		added, err := t.takeListedEnded(ctx, round)
+		if err != nil {
+			return nil, err
+		}
+		// An overdue auction may have been locked before an added one, and a verifier accepts no gap between the locks.
+		if ended, needsList = append(ended, added...), true; len(added) == 0 || t.getOverdueRound() == 0 {
+			return ended, nil
+		}
+	}
+}
+
+// takeListedEnded reads each auction that is due by the last list, unless it is overdue.
+func (t *auctionTracker) takeListedEnded(ctx context.Context, round network.Round) (ended []*client.Auction, _ error) {
 	var numbers []uint64
 	for number, tracked := range t.tracked {
-		if tracked.checkRound <= round {
+		if tracked.checkRound <= round && !tracked.isOverdue {
 			numbers = append(numbers, number)
 		}
 	}
+	// The locks are in the order of the opening rounds, so only the first missing one is awaited.
+	hasOverdue := t.getOverdueRound() != 0
+	isOverdue := func(current *client.Auction) bool { return current.IsPending() && current.OpeningRound <= round }
 	for _, number := range slices.Sorted(slices.Values(numbers)) {
 		tracked := t.tracked[number]
 		current, err := t.connection.GetAuction(ctx, tracked.name)
-		for err == nil && current.IsPending() && current.OpeningRound <= round {
-			current, err = current.WaitChange(ctx)
+		// WaitChange would fail for an auction whose key is lost, although its lock follows.
+		for deadline := time.Now().Add(lockTimeout); err == nil && isOverdue(current) && !hasOverdue && time.Now().Before(deadline); {
+			if !wakeup.Sleep(ctx, lockPollInterval) {
+				return nil, context.Cause(ctx)
+			}
+			current, err = t.connection.GetAuction(ctx, tracked.name)
 		}
 		if err != nil {
 			return nil, err
+		} else if isOverdue(current) {
+			if !hasOverdue && t.onOverdue != nil {
+				t.onOverdue(current.Name, current.OpeningRound)
+			}
+			tracked.checkRound, tracked.isOverdue, hasOverdue = current.OpeningRound, true, true
+			continue
 		}
 		if tracked.checkRound, tracked.isFinal = current.OpeningRound, !current.IsPending(); current.Status == proof.AuctionCancelled {
 			tracked.checkRound = current.Changes[len(current.Changes)-1].RecordedRound

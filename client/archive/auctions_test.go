@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"io"
+	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -188,4 +190,93 @@ func TestReadersReportTheRoundsOfAnUndecidedAuctionCommandUntilItIsDecided(t *te
 	f.requireGaps(t, Range{0, startRound + 1})
 	appendRound(false)
 	f.requireGaps(t, Range{})
+}
+
+// lockingAuctions is a market whose auctions are pending until their times in lockedAt.
+type lockingAuctions struct {
+	fixedAuctions
+	// The index is the auction's number minus 1, and its name is that number.
+	openingRounds []network.Round
+	lockedAt      []time.Time
+	// latency precedes the answer of GetAuction.
+	latency time.Duration
+}
+
+func (a *lockingAuctions) getState(index int) *proof.Auction {
+	state := &proof.Auction{}
+	state.Name, state.Number, state.OpeningRound, state.Status = strconv.Itoa(index+1), uint64(index+1), a.openingRounds[index], proof.AuctionLocked
+	if time.Now().Before(a.lockedAt[index]) {
+		state.Status = proof.AuctionScheduled
+	}
+	return state
+}
+
+func (a *lockingAuctions) ListAuctionsAfter(_ context.Context, number uint64, isOnlyPending bool) (listed []client.ListedAuction, _ error) {
+	for index := int(number); index < len(a.openingRounds); index++ {
+		if state := a.getState(index); state.IsPending() || !isOnlyPending {
+			listed = append(listed, client.ListedAuction{AuctionSummary: state.AuctionSummary})
+		}
+	}
+	return listed, nil
+}
+
+func (a *lockingAuctions) GetAuction(_ context.Context, name string) (*client.Auction, error) {
+	time.Sleep(a.latency)
+	return &client.Auction{Auction: a.getState(requireValue(strconv.Atoi(name)) - 1)}, nil
+}
+
+// runLockTest calls test in fake time, at the trigger time of the round first.
+// Auction N opens at round first+N-1, and is locked after lockDelays[N-1].
+func runLockTest(t *testing.T, lockDelays []time.Duration, test func(t *testing.T, tracker *auctionTracker, source *lockingAuctions, first network.Round)) {
+	genesis := newFixture(t, false).Genesis
+	synctest.Test(t, func(t *testing.T) {
+		first, source := max(genesis.GetDueRound(time.Now())+1, startRound), &lockingAuctions{}
+		time.Sleep(time.Until(genesis.GetTriggerTime(first)))
+		for index, delay := range lockDelays {
+			source.openingRounds, source.lockedAt = append(source.openingRounds, first+network.Round(index)), append(source.lockedAt, time.Now().Add(delay))
+		}
+		test(t, &auctionTracker{connection: source, genesis: genesis, startRound: startRound, tracked: map[uint64]*trackedAuction{}}, source, first)
+	})
+}
+
+func takeEndedNames(t *testing.T, tracker *auctionTracker, round network.Round) (names []string) {
+	time.Sleep(time.Until(tracker.genesis.GetTriggerTime(round)))
+	for _, ended := range requireValue(tracker.takeEnded(t.Context(), round)) {
+		names = append(names, ended.Name)
+	}
+	return names
+}
+
+func TestAuctionWithASlightlyLateLockIsArchivedWithItsRound(t *testing.T) {
+	runLockTest(t, []time.Duration{lockTimeout / 2}, func(t *testing.T, tracker *auctionTracker, _ *lockingAuctions, first network.Round) {
+		require.Equal(t, []string{"1"}, takeEndedNames(t, tracker, first))
+		require.Zero(t, tracker.getUndecidedRound())
+	})
+}
+
+func TestAuctionsThatCannotBeLockedStopNoLaterRound(t *testing.T) {
+	const lockDelay = time.Minute + 1500*time.Millisecond
+	runLockTest(t, []time.Duration{lockDelay, lockDelay}, func(t *testing.T, tracker *auctionTracker, source *lockingAuctions, first network.Round) {
+		var warnings []string
+		tracker.onOverdue = func(name string, _ network.Round) { warnings = append(warnings, name) }
+		round := first
+		for ; tracker.genesis.GetTriggerTime(round).Before(source.lockedAt[0]); round++ {
+			require.Empty(t, takeEndedNames(t, tracker, round))
+			require.Equal(t, first, tracker.getUndecidedRound())
+			require.Equal(t, []uint64{1, 2}, tracker.getCursor().Pending)
+		}
+		require.Equal(t, []string{"1", "2"}, takeEndedNames(t, tracker, round), "the consumer protects them only until this round")
+		require.Zero(t, tracker.getUndecidedRound())
+		require.Empty(t, tracker.getCursor().Pending)
+		require.Equal(t, []string{"1"}, warnings)
+	})
+}
+
+func TestOverdueAuctionIsArchivedWithOneThatIsLockedAfterIt(t *testing.T) {
+	runLockTest(t, []time.Duration{time.Hour, time.Hour}, func(t *testing.T, tracker *auctionTracker, source *lockingAuctions, first network.Round) {
+		require.Empty(t, takeEndedNames(t, tracker, first))
+		// Both locks follow the next list.
+		source.latency, source.lockedAt = 2*time.Millisecond, slices.Repeat([]time.Time{time.Now().Add(time.Millisecond)}, 2)
+		require.ElementsMatch(t, []string{"1", "2"}, takeEndedNames(t, tracker, first+1))
+	})
 }

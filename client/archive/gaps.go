@@ -20,7 +20,7 @@ const (
 	GapIncompleteAuction GapReason = "incomplete_auction"
 	// GapLostAuction means that an auction's bids had expired before the archiver reached it, or that its key is lost.
 	GapLostAuction GapReason = "lost_auction"
-	// GapUndecidedAuction means that an outage had left an auction's command undecided when the last file was written. A later file ends the gap.
+	// GapUndecidedAuction means that an outage had left an auction's command undecided, or its lock overdue, when the last file was written. A later file ends the gap.
 	GapUndecidedAuction GapReason = "undecided_auction"
 	// GapNotArchived means that rounds are before the archive's first or after its last.
 	GapNotArchived GapReason = "not_archived"
@@ -52,7 +52,7 @@ func (g Gap) String() string {
 	case GapUnreadableFile:
 		return "an auction of " + subject + " may be in a later file, which needs to be restored or its identity: " + g.Cause
 	case GapUndecidedAuction:
-		return "an auction of " + subject + " may be missing until the network has decided its command, and the archiver has stored another file"
+		return "an auction of " + subject + " may be missing until the network has decided its command and locked it, and the archiver has stored another file"
 	case GapLostAuction:
 		return "the bids of " + subject + " had expired before they were archived, or its key is lost"
 	}

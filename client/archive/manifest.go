@@ -89,7 +89,7 @@ type manifest struct {
 	IrregularEnd *uint64 `json:"irregular_end,omitempty"`
 	// LateAuctionCount auctions have opened before the round with which they are archived.
 	LateAuctionCount uint64 `json:"late_auction_count,omitzero"`
-	// From UndecidedRound on, unless it is 0, an auction may open that no file has yet, because a command about it was undecided.
+	// From UndecidedRound on, unless it is 0, an auction may open that no file has yet, because a command about it was undecided or its lock overdue.
 	UndecidedRound network.Round `json:"undecided_round,omitzero"`
 	// The content is all that follows the first line: the summaries, and then the body.
 	SummariesSize int64        `json:"summaries_size"`

@@ -52,6 +52,8 @@ type WriterOptions struct {
 	OnRetry  func(error)
 	// OnAuctionRetry is called while no gateway can list the auctions, without which no round is archived.
 	OnAuctionRetry func(error)
+	// OnAuctionOverdue is called when the writer continues without an auction that is due but not locked. It archives that with a later round.
+	OnAuctionOverdue func(name string, openingRound network.Round)
 	// OnUnreadable is called, maybe concurrently, for an earlier file that is missing or damaged. The writer continues.
 	OnUnreadable func(error)
 	// OnReplaced is called once a damaged file was written again. The object copyName has its former bytes.
@@ -218,7 +220,7 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 	if err != nil {
 		return err
 	}
-	auctions.onRetry = w.options.OnAuctionRetry
+	auctions.onRetry, auctions.onOverdue = w.options.OnAuctionRetry, w.options.OnAuctionOverdue
 	type pendingRound struct {
 		roundEntries
 		byteCount int64
@@ -237,7 +239,7 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 				return err
 			}
 			// The size of an auction is not known before it is opened.
-			pending := pendingRound{roundEntries{cursor: auctions.getCursor(), undecidedRound: auctions.undecidedRound}, int64(min(len(ended), 1)) * maxPendingBytes / 2}
+			pending := pendingRound{roundEntries{cursor: auctions.getCursor(), undecidedRound: auctions.getUndecidedRound()}, int64(min(len(ended), 1)) * maxPendingBytes / 2}
 			for _, next := range opened.Bids {
 				pending.byteCount = min(pending.byteCount+int64(len(next.Payload)+bid.MaxSealedSize-bid.MaxPayloadSize), maxPendingBytes)
 			}

@@ -121,6 +121,9 @@ func (r *archiveRun) run() error {
 			printNote(r.command, `warning: waiting for the list of auctions; see "tuvalo status": %v`, err)
 		})
 	}
+	r.options.OnAuctionOverdue = func(name string, openingRound network.Round) {
+		printNote(r.command, `warning: auction %q was due at round %d, but is not locked; it and later auctions are archived once they are; see "tuvalo status"`, name, openingRound)
+	}
 	r.options.OnUnreadable = func(err error) {
 		printNote(r.command, "warning: %v; if that persists, restore the file, because every query of its rounds fails until then", err)
 	}

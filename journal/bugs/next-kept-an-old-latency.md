@@ -17,4 +17,4 @@ A burst is a run of overlapping requests, so one fault counts once. The averages
 
 **Cost.** For 3 s after a fault, `next` still allows for it. On a link that takes over 250 ms, a second bid that follows the first by over 3 s gets only the allowance of the first.
 
-**Tests.** `client.TestHighLatencyForgetsAPastFault` and the TypeScript SDK's `high-latency.test.js` fail without the limit. `client.TestHighLatencyKeepsALatencyThatRecurs` covers the slow link.
+**Tests.** `client.TestHighLatencyForgetsAPastFault` and the TypeScript SDK's `high-latency.test.js` fail without the limit. `client.TestHighLatencyKeepsALatencyThatRecurs` covers the slow link. With the fix, the same run gave rounds 0.5 to 1.5 s ahead in both SDKs.
