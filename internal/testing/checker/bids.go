@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -45,7 +44,7 @@ func (c *checker) checkOpenings() {
 		bidsByRound[bid.Round] = append(bidsByRound[bid.Round], bid)
 		traders[bid.Trader] = true
 	}
-	expected := c.FirstRound
+	expected, delivered := c.FirstRound, map[network.Round][]*Opening{}
 	for index := range c.Openings {
 		opening := &c.Openings[index]
 		round := opening.Release.Round
@@ -55,20 +54,18 @@ func (c *checker) checkOpenings() {
 			}
 			expected = round + 1
 		}
-		first := c.findOpening(round, opening.getBidsTime())
-		// The later of two generations may differ only with a mark. The stream can deliver the earlier one last.
-		if others := c.openings[round]; first == nil && len(others) > 0 {
-			later := slices.MaxFunc([]*Opening{others[0], opening}, func(a, b *Opening) int { return cmp.Compare(a.getBidsTime(), b.getBidsTime()) })
-			if !c.markedOpenings[later] {
-				first = others[0]
-			}
-		}
-		if first == nil {
+		mustEqual := func(other *Opening) bool { return !c.mayOpeningsDiffer(other, opening) }
+		if !slices.ContainsFunc(c.openings[round], mustEqual) {
 			c.openings[round] = append(c.openings[round], opening)
 			c.checkOpening(round, opening, bidsByRound[round], traders)
-		} else if !slices.Equal(first.Bids, opening.Bids) {
-			c.report("opening_changed", "round %d opened to %d bids and later, at %s, to %d other bids", round, len(first.Bids), opening.Node, len(opening.Bids))
 		}
+		for _, other := range delivered[round] {
+			if mustEqual(other) && !slices.Equal(other.Bids, opening.Bids) {
+				c.report("opening_changed", "round %d opened to %d bids and later, at %s, to %d other bids", round, len(other.Bids), opening.Node, len(opening.Bids))
+				break
+			}
+		}
+		delivered[round] = append(delivered[round], opening)
 	}
 	if expected <= c.LastRound {
 		c.report("missing_opening", "the exchange never received rounds %d to %d", expected, c.LastRound)
@@ -78,6 +75,15 @@ func (c *checker) checkOpenings() {
 			c.checkOpening(round, &Opening{}, bids, traders)
 		}
 	}
+}
+
+// mayOpeningsDiffer reports whether two openings of one round are of different generations, and the later one has a mark.
+// The stream can deliver the earlier one last.
+func (c *checker) mayOpeningsDiffer(first, second *Opening) bool {
+	if first.getBidsTime() > second.getBidsTime() {
+		first, second = second, first
+	}
+	return c.mayHaveChanged(first.Release.Round, first.getBidsTime(), second.getBidsTime()) && c.markedOpenings[second]
 }
 
 // checkOpening ignores the bids of traders that the history does not know.

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,5 +44,36 @@ func TestOpeningThatSpansARecoveryBelongsToEitherGeneration(t *testing.T) {
 			test.mutation(h, held)
 			require.Equal(t, test.expected, listChecks(h))
 		})
+	}
+}
+
+// The round has the openings of three generations, which the stream can deliver in any order.
+func TestUnmarkedOpeningMustEqualThoseOfAllEarlierGenerations(t *testing.T) {
+	fixture := networktest.New(t, networktest.Options{Registries: 5})
+	for name, test := range map[string]struct {
+		isMarked  [3]bool
+		isChanged bool
+	}{
+		"every change is marked":       {[3]bool{false, true, true}, false},
+		"the second change is not":     {[3]bool{false, true, false}, true},
+		"only the last one has a mark": {[3]bool{false, false, true}, true},
+	} {
+		for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+			h := createRecoveryHistory(fixture)
+			// The second generation lacks the bid, and the third has it again.
+			openings := [3]Opening{h.Openings[1], h.Openings[3], h.Openings[1]}
+			lostAt := openings[1].ReceivedAt.Add(time.Minute)
+			h.Recoveries = append(h.Recoveries, Recovery{LostAt: lostAt, StartedAt: lostAt.Add(time.Second), LeaderAt: lostAt.Add(2 * time.Second)})
+			openings[2] = Opening{Release: openings[0].Release, Bids: openings[0].Bids, ReceivedAt: lostAt.Add(time.Minute)}
+			openings[2].Root = signMarkedRoot(h, gatewayKey, 2, openings[0].Bids[0].Hash)
+			h.Openings = []Opening{h.Openings[0], h.Openings[2]}
+			for _, generation := range order {
+				if !test.isMarked[generation] {
+					openings[generation].Root = nil
+				}
+				h.Openings = append(h.Openings, openings[generation])
+			}
+			require.Equal(t, test.isChanged, slices.Contains(listChecks(h), "opening_changed"), "%s, in the order %v", name, order)
+		}
 	}
 }
