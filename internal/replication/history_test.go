@@ -60,6 +60,8 @@ type acknowledgedBid struct {
 	damagedAt int
 	// syncedAt holds the nodes that have been seen to hold the bid since they were last wiped.
 	syncedAt map[int]bool
+	// wipeCounts is that of the test at the acknowledgement.
+	wipeCounts []int
 }
 
 type historyTest struct {
@@ -81,6 +83,8 @@ type historyTest struct {
 	bids       []*acknowledgedBid
 	disks      []*faultfs.CrashFS
 	wipeCounts []int
+	// hasDamagedReplica holds the nodes whose log or state has lost a file without parity since their last wipe.
+	hasDamagedReplica map[int]bool
 	// mayLackHistory holds the nodes that have received a snapshot or have been damaged.
 	mayLackHistory map[int]bool
 	// unreadableUntil is when the last read errors have ended and been repaired.
@@ -128,7 +132,7 @@ func runHistoryTest(t *testing.T, seed uint64, run func(*historyTest)) {
 	replication.RunCluster(t, voterCount, seed, func(t *testing.T, c replication.Cluster) {
 		h := &historyTest{
 			T: t, Cluster: c, random: rand.New(rand.NewPCG(seed, 4)), sealing: bidlogtest.NewCluster(t), maxFormat: bidlog.SegmentFormat,
-			incomplete: map[int]bool{}, mayLackHistory: map[int]bool{},
+			incomplete: map[int]bool{}, mayLackHistory: map[int]bool{}, hasDamagedReplica: map[int]bool{},
 			gateways: make([]*gateway, voterCount+2), disks: make([]*faultfs.CrashFS,
 				voterCount+2), wipeCounts: make([]int, voterCount+2),
 		}
@@ -262,12 +266,14 @@ func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader
 }
 
 // checkMajorityHolds requires a bid at a majority of voters, in their segments or Raft logs, once the snapshot has replaced the log of receiver.
-// A gateway counts while it makes up for a wipe or for damage, because the fault model charges that. The caller holds the mutex.
+// A gateway also counts while it makes up for a wipe after the acknowledgement, because the fault model charges that.
+// So it does for any damage, which it may find much later. The caller holds the mutex.
 func (h *historyTest) checkMajorityHolds(receiver int, acknowledged *acknowledgedBid, voters []network.Identity, isHeld func(int, *acknowledgedBid) bool) {
 	holderCount := 0
 	for _, voter := range voters {
 		index := int(voter[0])
-		if isHeld(index, acknowledged) || index != receiver && (h.incomplete[index] || h.isInRaftLog(index, acknowledged.Sealed)) {
+		mayHaveLostBid := h.incomplete[index] && (h.hasDamagedReplica[index] || h.wipeCounts[index] > acknowledged.wipeCounts[index])
+		if isHeld(index, acknowledged) || index != receiver && (mayHaveLostBid || h.isInRaftLog(index, acknowledged.Sealed)) {
 			holderCount++
 		}
 	}
@@ -396,7 +402,7 @@ func (h *historyTest) runRound(leader *gateway, encapsulate func(network.Round) 
 		require.Equal(h, bidlog.VerdictStored, verdicts[0])
 		h.mutex.Lock()
 		h.bids = append(h.bids, &acknowledgedBid{submission.Sealed, leader.group.GetStatus().AppliedIndex, time.Now(), -1,
-			map[int]bool{}})
+			map[int]bool{}, slices.Clone(h.wipeCounts)})
 		h.mutex.Unlock()
 	}
 	h.closedThrough++
@@ -461,6 +467,9 @@ func (h *historyTest) damageReplica(index int) {
 			return
 		}
 		h.setIncomplete(index, true)
+		h.mutex.Lock()
+		h.hasDamagedReplica[index] = true
+		h.mutex.Unlock()
 		require.NoError(h, h.GetDisk(index).RemoveAll(path+parity.Suffix))
 	}
 	require.NoError(h, faultfs.FlipBit(h.GetDisk(index), path, h.random.Int64()))
@@ -481,6 +490,7 @@ func (h *historyTest) wipeGateway(index int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.wipeCounts[index]++
+	delete(h.hasDamagedReplica, index)
 	h.disks[index] = nil
 	for _, acknowledged := range h.bids {
 		delete(acknowledged.syncedAt, index)
