@@ -16,6 +16,8 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -51,12 +53,30 @@ func (c *fixture) requireHistory(target *testNode, last network.Round) network.R
 	return first
 }
 
+// readSyncedRecord requires that target would have round after a power loss.
+func (c *fixture) readSyncedRecord(target *testNode, round network.Round) roundlog.Record {
+	data, err := datadir.OpenStopped(target.getDisk().LosePowerKeeping(0), target.Config.DataDirectory)
+	require.NoError(c.t, err)
+	defer data.Close()
+	rounds, err := roundlog.Open(data)
+	require.NoError(c.t, err)
+	records, err := rounds.ReadRange(round, 1)
+	require.NoError(c.t, err)
+	require.Len(c.t, records, 1, "round %d is not synced", round)
+	return records[0]
+}
+
 func TestOutageAndPowerLossAcrossKeyChanges(t *testing.T) {
 	t.Parallel()
 	c := startFixture(t, 2*time.Second)
-	attested := c.waitForRounds(3)
+	var attested network.Round
 	var sent network.Attestation
-	c.WaitUntil("attestation", func() (found bool) { sent, found = c.getAttestation(c.keypers[0], attested); return found })
+	// After the timeout of a clock query, a release is saved without a time, and each process gives it its own.
+	c.WaitUntil("a release that was saved with its time", func() bool {
+		attested = c.waitForRounds(3)
+		c.WaitUntil("attestation", func() (found bool) { sent, found = c.getAttestation(c.keypers[0], attested); return found })
+		return c.readSyncedRecord(c.keypers[0], attested).HeldAtMillis != 0
+	})
 
 	for _, target := range c.keypers {
 		survived := target.getDisk().LosePowerKeeping(0)
@@ -109,12 +129,21 @@ func TestWipedKeyperBackfillsAndAttestsWithoutKeyShares(t *testing.T) {
 	c.waitForRounds(3)
 }
 
+// waitForLead returns once target has computed the key shares of roundCount rounds that are not due.
+func (c *fixture) waitForLead(target *testNode, roundCount network.Round) {
+	firstRound, _ := c.follower.GetScheduledRange()
+	c.WaitUntil("a lead of key shares", func() bool {
+		aheadCount := c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead")
+		return firstRound+network.Round(aheadCount) >= c.getTrigger()+roundCount
+	})
+}
+
 func TestNothingUnsavedIsSentAndRoundsDoNotWaitForTheDisk(t *testing.T) {
 	t.Parallel()
 	c := startFixture(t, time.Hour)
 	target := c.keypers[0]
 	c.keypers[3].Stop()
-	c.WaitUntil("key shares", func() bool { return c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead") >= 48 })
+	c.waitForLead(target, 48)
 	blocked := make(chan struct{})
 	unblock := sync.OnceFunc(func() { close(blocked) })
 	defer unblock()
@@ -156,11 +185,7 @@ func TestReturningKeyperHasTheKeySharesOfTheOutage(t *testing.T) {
 	c := startFixture(t, time.Hour)
 	target := c.keypers[0]
 	c.keypers[3].Stop()
-	firstRound, _ := c.follower.GetScheduledRange()
-	c.WaitUntil("a lead of three times the outage", func() bool {
-		aheadCount := c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead")
-		return firstRound+network.Round(aheadCount) >= c.getTrigger()+3*outageRounds
-	})
+	c.waitForLead(target, 3*outageRounds)
 	target.Stop()
 	last := c.waitForTriggers(outageRounds)
 	target.Start()
