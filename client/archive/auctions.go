@@ -80,12 +80,12 @@ type auctionSource interface {
 	HasUndecidedAuctions(ctx context.Context) (bool, error)
 	ListAuctionsAfter(ctx context.Context, number uint64, isOnlyPending bool) ([]client.ListedAuction, error)
 	GetAuction(ctx context.Context, name string) (*client.Auction, error)
+	GetRelease(ctx context.Context, round network.Round) (network.Release, error)
 }
 
 // auctionTracker follows the market's auctions for a writer.
 type auctionTracker struct {
 	connection auctionSource
-	genesis    *network.Genesis
 	startRound network.Round
 	tracked    map[uint64]*trackedAuction
 	lastNumber uint64
@@ -101,9 +101,7 @@ type auctionTracker struct {
 }
 
 func newAuctionTracker(ctx context.Context, a *Archive, connection auctionSource) (*auctionTracker, error) {
-	t := &auctionTracker{
-		connection: connection, genesis: a.chain.Genesis, startRound: a.origin.StartRound, tracked: map[uint64]*trackedAuction{}, undecidedRound: a.undecidedRound,
-	}
+	t := &auctionTracker{connection: connection, startRound: a.origin.StartRound, tracked: map[uint64]*trackedAuction{}, undecidedRound: a.undecidedRound}
 	if err := a.loadCursor(ctx); err != nil || a.cursor == nil {
 		return t, err
 	}
@@ -193,9 +191,15 @@ func (t *auctionTracker) getUndecidedRound() network.Round {
 
 // takeEnded returns the auctions to archive with round, which has opened. One that is not locked within lockTimeout is left for a later round.
 func (t *auctionTracker) takeEnded(ctx context.Context, round network.Round) (ended []*client.Auction, _ error) {
-	// The consumer protects an overdue auction only through the round of its release, so no later round may pass on an earlier list.
-	needsList := time.Since(t.listedAt) > maxListAge || (t.getOverdueRound() != 0 && t.listedAt.Before(t.genesis.GetTriggerTime(round)))
+	needsList, hasRoundEnded := time.Since(t.listedAt) > maxListAge, false
 	for {
+		// The consumer protects an overdue auction only until it passes the round of its release. So round needs a list from after its end.
+		if t.getOverdueRound() != 0 && !hasRoundEnded {
+			if _, err := t.connection.GetRelease(ctx, round+1); err != nil {
+				return nil, err
+			}
+			needsList, hasRoundEnded = true, true
+		}
 		if needsList {
 			if err := t.refreshList(ctx, round); err != nil {
 				return nil, err
@@ -206,7 +210,7 @@ func (t *auctionTracker) takeEnded(ctx context.Context, round network.Round) (en
 			return nil, err
 		}
 		// An overdue auction may have been locked before an added one, and a verifier accepts no gap between the locks.
-		if ended, needsList = append(ended, added...), true; len(added) == 0 || t.getOverdueRound() == 0 {
+		if ended, needsList = append(ended, added...), true; t.getOverdueRound() == 0 || (len(added) == 0 && hasRoundEnded) {
 			return ended, nil
 		}
 	}

@@ -200,6 +200,12 @@ type lockingAuctions struct {
 	lockedAt      []time.Time
 	// latency precedes the answer of GetAuction.
 	latency time.Duration
+	genesis *network.Genesis
+}
+
+func (a *lockingAuctions) GetRelease(_ context.Context, round network.Round) (network.Release, error) {
+	time.Sleep(time.Until(a.genesis.GetTriggerTime(round)))
+	return network.Release{}, nil
 }
 
 func (a *lockingAuctions) getState(index int) *proof.Auction {
@@ -230,17 +236,17 @@ func (a *lockingAuctions) GetAuction(_ context.Context, name string) (*client.Au
 func runLockTest(t *testing.T, lockDelays []time.Duration, test func(t *testing.T, tracker *auctionTracker, source *lockingAuctions, first network.Round)) {
 	genesis := newFixture(t, false).Genesis
 	synctest.Test(t, func(t *testing.T) {
-		first, source := max(genesis.GetDueRound(time.Now())+1, startRound), &lockingAuctions{}
+		first, source := max(genesis.GetDueRound(time.Now())+1, startRound), &lockingAuctions{genesis: genesis}
 		time.Sleep(time.Until(genesis.GetTriggerTime(first)))
 		for index, delay := range lockDelays {
 			source.openingRounds, source.lockedAt = append(source.openingRounds, first+network.Round(index)), append(source.lockedAt, time.Now().Add(delay))
 		}
-		test(t, &auctionTracker{connection: source, genesis: genesis, startRound: startRound, tracked: map[uint64]*trackedAuction{}}, source, first)
+		test(t, &auctionTracker{connection: source, startRound: startRound, tracked: map[uint64]*trackedAuction{}}, source, first)
 	})
 }
 
 func takeEndedNames(t *testing.T, tracker *auctionTracker, round network.Round) (names []string) {
-	time.Sleep(time.Until(tracker.genesis.GetTriggerTime(round)))
+	requireValue(tracker.connection.GetRelease(t.Context(), round))
 	for _, ended := range requireValue(tracker.takeEnded(t.Context(), round)) {
 		names = append(names, ended.Name)
 	}
@@ -260,7 +266,7 @@ func TestAuctionsThatCannotBeLockedStopNoLaterRound(t *testing.T) {
 		var warnings []string
 		tracker.onOverdue = func(name string, _ network.Round) { warnings = append(warnings, name) }
 		round := first
-		for ; tracker.genesis.GetTriggerTime(round).Before(source.lockedAt[0]); round++ {
+		for ; round < source.genesis.GetDueRound(source.lockedAt[0]); round++ {
 			require.Empty(t, takeEndedNames(t, tracker, round))
 			require.Equal(t, first, tracker.getUndecidedRound())
 			require.Equal(t, []uint64{1, 2}, tracker.getCursor().Pending)

@@ -10,7 +10,8 @@
 
 Two rules keep that safe:
 
-- The gateways retain a late auction from the round of its release on, which is all that the consumer protects. So while one is overdue, each round needs a list from after its trigger time, instead of one every 5 s.
+- The gateways retain a late auction from the round of its release on, which is all that the consumer protects. So while one is overdue, each round needs a list from after the next round's release, instead of one every 5 s.
+  The first form took a list from after the round's own trigger time. An archiver that then stopped in the very round of the late release, for all of `bid_retention`, lost that auction.
 - `archive verify` accepts no gap between locks. So after it has taken an auction, the archiver lists the overdue ones again, until it finds no further lock.
 
 | Option | Verdict |
@@ -19,7 +20,7 @@ Two rules keep that safe:
 | Never wait | Each ordinary outage of the keypers could make late auctions, whose files every query visits |
 | Wait 15 s once, then state a gap | Chosen |
 
-**Cost.** Up to one list a round while a lock is overdue. If the archiver stops in the very round of the late release, and stays down for all of `bid_retention`, that auction is archived as lost.
+**Cost.** While a lock is overdue, each round waits for the next one's release and for a list.
 
 **Not covered.** An auction that is locked, but whose key is neither released nor declared lost, still holds up later rounds. The client's warning of an overdue round names it.
 
