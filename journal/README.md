@@ -331,11 +331,13 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [One cut link at the registry's leader stopped all auctions](bugs/cut-link-stopped-auctions.md)
 - [The cutoff margin was unreadable in a keyper outage](bugs/cutoff-margin-in-an-outage.md)
 - [A group waits for good if all its replicas are damaged at different indexes](bugs/damage-at-different-indexes.md)
+- [A damaged file of an archive was not written again](bugs/damaged-archive-file-was-not-written-again.md)
 - [A damaged divergence file made a salvage discard intact rounds](bugs/damaged-divergence-costs-a-segment.md)
 - [An upgraded keyper never repaired `founding/generation-copies`](bugs/damaged-generation-copies-stayed.md)
 - [One damaged byte in the newest file stopped the archiver](bugs/damaged-last-file-stopped-the-archiver.md)
 - [A rolled-back gateway with a damaged state blocked its market's recovery](bugs/damaged-rolled-back-gateway.md)
 - [A damaged old schedule entry was never repaired](bugs/damaged-schedule-entry-stays.md)
+- [The demo failed if its bidding took three seconds](bugs/demo-on-a-slow-machine.md)
 - [A discard emptied a round that a removed gateway still had](bugs/discard-ignored-a-removed-gateway.md)
 - [A discarded round changed after it had opened](bugs/discarded-round-changed-after-opening.md)
 - [A gateway kept commands that restored voters had forgotten](bugs/divergence-after-a-restore.md)
@@ -430,6 +432,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Inclusion lookups kept a large round from opening](bugs/lookups-evict-a-large-round.md)
 - [A lying peer could make a node serve a lost assignment](bugs/lost-assignment-from-a-lying-peer.md)
 - [What happens when an auction's key is lost](bugs/lost-auction-keys.md)
+- [Lost proofs of auctions were reported as lost rounds](bugs/lost-auction-proofs-reported-as-rounds.md)
 - [After the loss of one old auction's release, no later auction opened](bugs/lost-auction-release-stopped-all-auctions.md)
 - [Lost and discarded sets of auctions never expired](bugs/lost-auction-sets-never-expire.md)
 - [One lost block of format 1 cost all earlier rounds](bugs/lost-block-of-format-1.md)
@@ -450,11 +453,13 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A missing file of an archive was not written again](bugs/missing-archive-file-was-not-refilled.md)
 - [A change with a misspelt JSON field succeeded](bugs/misspelt-json-field.md)
 - [The deletion of a moved journal went unnoticed](bugs/moved-journal-deletion.md)
+- [After one slow receipt, `next` skipped reachable rounds for dozens of bids](bugs/next-kept-an-old-latency.md)
 - [A stopped market got no advice if its only data was from before two replacements](bugs/no-advice-after-replacements.md)
 - [The key never changed while the registry's leader reached too few keypers](bugs/no-key-change-below-the-threshold.md)
 - [No round got a proof while the gateways' leader reached too few keypers](bugs/no-proofs-below-the-threshold.md)
 - [A recovery and the archiver ignored the lifted keyper minimum](bugs/no-recovery-with-a-lifted-minimum.md)
 - [A Node program did not exit after `watchReleases`](bugs/node-hung-after-a-watch.md)
+- [A node of another network answered for this one](bugs/node-of-another-network.md)
 - [An empty node could not join if the only live founder was a named market's gateway](bugs/node-with-a-founder-of-another-market.md)
 - [Stopped non-voting gateways blocked a rotation of the root key, and openings](bugs/non-voting-gateways-blocked-a-rotation.md)
 - [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
@@ -467,6 +472,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [An opener forgot a round whose requests were waiting](bugs/opener-forgets-a-waiting-round.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
 - [In a long outage, one stream exhausted nginx's connections](bugs/outage-exhausts-a-proxy.md)
+- [An auction that could not be locked stopped the archive of all later rounds](bugs/overdue-lock-stopped-the-archiver.md)
 - [Overtaken bids did not count against their trader's rate](bugs/overtaken-bids-were-free.md)
 - [One lying keyper's answers could stop a market](bugs/padded-and-replayed-answers.md)
 - [Without a leader, pending auctions block a released one in the same client](bugs/pending-auctions-block-a-released-one.md)
@@ -490,9 +496,11 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A recovery ignored a running, replaced gateway that held every bid](bugs/recovery-ignores-a-replaced-gateway.md)
 - [A recovery lost acknowledged enrolments, and revoked every trader, without a report](bugs/recovery-lost-enrolments.md)
 - [A recovery succeeded although a settled round was lost](bugs/recovery-misses-latent-damage.md)
+- [A recovered registry needed a committee that had been replaced and lost](bugs/recovery-needed-a-replaced-committee.md)
 - [A bid that was refused as too late was stored after a recovery](bugs/recovery-reopens-closed-rounds.md)
 - [A recovery of the registry returned before it had the boards](bugs/recovery-returns-before-the-boards.md)
 - [A recovery dropped every bid although a replaced voter held them](bugs/recovery-without-a-replaced-voter.md)
+- [The archiver advised moving away files that may have the only copy of bids](bugs/refill-advice-risked-the-only-copy.md)
 - [A missing file beside a damaged one stopped all expiry](bugs/refill-held-expired-rounds.md)
 - [Bids were refused after an outage, and a key change was missing](bugs/refusals-beside-a-backlog.md)
 - [Refused credentials were missing from the log](bugs/refusals-missing-from-the-log.md)
@@ -564,6 +572,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A round got a late opening time from the clock query of the round before](bugs/serial-clock-queries.md)
 - [A journaled stream could not bid at gateways of the fifth version](bugs/session-lookup-at-earlier-gateways.md)
 - [A session's bids were out of order after a recovery](bugs/session-order-after-a-recovery.md)
+- [A wait without a long poll missed the loss of its auction's key](bugs/shared-list-hid-a-lost-key.md)
 - [One reader's short deadline delayed everyone's auction bids](bugs/short-deadline-failed-a-shared-query.md)
 - [Uploads to silent gateways kept the Go SDK's other dead connections open](bugs/silent-gateways-keep-dead-connections-open.md)
 - [One silent peer delayed each auction record by 10 s](bugs/silent-source-of-auction-records.md)
@@ -627,6 +636,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Three more kinds of bid entered the log without paying](bugs/unpaid-log-entries.md)
 - [An unreadable archive file failed the queries of other rounds](bugs/unreadable-archive-file-failed-other-ranges.md)
 - [One unreadable bid failed the ID lookup of its whole batch](bugs/unreadable-bid-fails-its-batch.md)
+- [Unreliable tests of the clients and the tools](bugs/unreliable-client-tests.md)
 - [An anchor could disappear in a crash of every node](bugs/unsaved-countersignatures.md)
 - [A wiped keyper stored a liar's copy of a board](bugs/unverified-board-copy.md)
 - [Waits for auctions exhausted the gateways' proxies](bugs/waiting-auctions-exhausted-proxies.md)
