@@ -224,6 +224,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [clean-clone](clean-clone.md) | The README on a clean clone | |
 | [node-simulation-mutations](node-simulation-mutations.md) | Which former bugs the node simulation finds | |
 | [node-simulation](node-simulation.md) | Whole nodes on virtual time, from a seed | |
+| [unreliable-node-tests](unreliable-node-tests.md) | Tests of the nodes that could fail now and then, and their causes | |
 | [replacement-test-under-starvation](replacement-test-under-starvation.md) | Why the replacement test fails on starved cores, and pauses from low-priority threads | |
 
 ## Reviews and fault checks
