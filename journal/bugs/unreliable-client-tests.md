@@ -23,3 +23,21 @@ A devnet holds its block of 64 ports until it stops. Three tests went on after t
 | `TestAuctionKeyIsReleasedAfterTheReleaseOfAnEarlierOneIsLost` | A wipe before the erasure's record would reach a known bug | It waits for the record |
 | `TestSlightlyFastClockDoesNotMoveARelativeRoundInAPause` | Failed in 1 of 28 runs. Its mock ended the outage after 30 answers, which can fall between two answers that the client merges | One call in the outage, and one after it. It still fails without its fix |
 | `TestAnOverdueRoundReportsItsCause` and its sibling | The first failed in 1 of 3 runs. A warning names only an error of the last 1.2 s | A run with a pause of 400 ms is repeated, whatever its result |
+
+## Repetitions with pauses
+
+The pauses came every 2 to 10 s, on four cores.
+
+| Tests | Result |
+|---|---|
+| The 13 newest of the Go SDK, 25 times; the 4 newest of the operator's procedures and of the command line, 10 times | All passed |
+| The whole Go SDK, 3 times | The two failures above, and the first one below |
+| The command line, 3 times; its scripts, 5 more times; the sessions, 3 times | All passed |
+| The TypeScript SDK, twice; its browser tests, the damage tests and the operator's procedures, once; the tests behind `-known-bugs`, 3 times | All passed |
+| `TestGeneratorsShareOneScenarioAndOneReport`, 8 times | All passed |
+| The upgrades, once | Only the second one below failed |
+
+Two tests are unchanged, because what a pause breaks is what they check.
+
+- `TestCallsSurvivePausedAndKilledGateways` failed in 1 of 3 runs, when a gateway refused a bid as overloaded. A gateway sheds bids once its queue has not been empty for a second.
+- `TestRollingUpgrade` holds its network to the deadlines. It failed in both runs with pauses, and passed in the one without.
