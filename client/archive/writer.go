@@ -19,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/pipeline"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -34,6 +35,8 @@ const (
 	maxPendingBytes   = 128 << 20
 	// After maxStallDuration without a round, the unfinished file is stored. The gateways may have lost its bids.
 	maxStallDuration = 30 * time.Second
+	// proofWarningInterval outlasts the wait of a proof for the last round of its batch.
+	proofWarningInterval = 10 * time.Second
 )
 
 // WriterOptions configure a Writer. GetCredential and GetChain are required.
@@ -54,6 +57,8 @@ type WriterOptions struct {
 	OnAuctionRetry func(error)
 	// OnAuctionOverdue is called when the writer continues without an auction that is due but not locked. It archives that with a later round.
 	OnAuctionOverdue func(name string, openingRound network.Round)
+	// OnProofOverdue is called, maybe concurrently, for every 10 s that an opened round waits for its evidence. No later round is archived meanwhile.
+	OnProofOverdue func(network.Round)
 	// OnUnreadable is called, maybe concurrently, for an earlier file that is missing or damaged. The writer continues.
 	OnUnreadable func(error)
 	// OnReplaced is called once a damaged file was written again. The object copyName has its former bytes.
@@ -252,7 +257,9 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 				return err
 			}
 			err = submit(func() (_ pendingRound, err error) {
-				if pending.round, err = exportRound(ctx, connection, opened); err == nil {
+				stopReports := w.reportOverdueProof(ctx, opened.Release.Round)
+				pending.round, err = exportRound(ctx, connection, opened)
+				if stopReports(); err == nil {
 					pending.auctions, err = exportAuctions(ctx, connection, opener, opened.Release.Round, ended)
 				}
 				if exports.Release(1); err == nil {
@@ -269,6 +276,21 @@ func (w *Writer) exportRounds(ctx context.Context, connection *client.Client, op
 		defer budget.Release(pending.byteCount)
 		return addRound(pending.roundEntries)
 	})
+}
+
+// reportOverdueProof calls OnProofOverdue until stop is called.
+func (w *Writer) reportOverdueProof(ctx context.Context, round network.Round) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var reports sync.WaitGroup
+	reports.Go(func() {
+		for w.options.OnProofOverdue != nil && wakeup.Sleep(ctx, proofWarningInterval) {
+			w.options.OnProofOverdue(round)
+		}
+	})
+	return func() {
+		cancel()
+		reports.Wait()
+	}
 }
 
 func (w *Writer) addRound(ctx context.Context, added roundEntries) error {

@@ -124,6 +124,12 @@ func (r *archiveRun) run() error {
 	r.options.OnAuctionOverdue = func(name string, openingRound network.Round) {
 		printNote(r.command, `warning: auction %q was due at round %d, but is not locked; it and later auctions are archived once they are; see "tuvalo status"`, name, openingRound)
 	}
+	r.options.OnProofOverdue = func(round network.Round) {
+		warnings.Do(func() {
+			printNote(r.command, `warning: waiting for the proof of round %d, which holds up all later rounds; `+
+				`if its keypers were replaced, see "Lost proofs" in the archive guide`, round)
+		})
+	}
 	r.options.OnUnreadable = func(err error) {
 		printNote(r.command, "warning: %v; if that persists, restore the file, because every query of its rounds fails until then", err)
 	}
