@@ -34,11 +34,9 @@ func (a *Archive) selectUndamagedFiles(ctx context.Context, sequences []uint64, 
 // unless the copied bytes are damaged, so a passing read error, or a restore since the last check, replaces nothing.
 func (w *Writer) replaceDamagedFile(ctx context.Context, file *encodedFile) error {
 	store, name := w.store.store, file.GetName()
-	damaged, objectSize, err := store.ReadRange(ctx, name, 0, int64(len(file.data))+maxDamagedExcess)
+	damaged, err := readWholeObject(ctx, store, name, file)
 	if err != nil {
 		return err
-	} else if int64(len(damaged)) != objectSize {
-		return fmt.Errorf("copy the damaged file %s: read %d of its %d bytes; move it out of the store", name, len(damaged), objectSize)
 	}
 	reader := w.archive
 	reader.store = &stagingStore{store, []*encodedFile{{manifest: file.manifest, data: damaged}}}
@@ -50,15 +48,42 @@ func (w *Writer) replaceDamagedFile(ctx context.Context, file *encodedFile) erro
 	if err := store.Create(ctx, copyName, damaged); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if copied, _, err := store.ReadRange(ctx, copyName, 0, objectSize+1); err != nil {
+	if copied, _, err := store.ReadRange(ctx, copyName, 0, int64(len(damaged))+1); err != nil {
 		return fmt.Errorf("read back %s: %w", copyName, err)
 	} else if !bytes.Equal(copied, damaged) {
 		return fmt.Errorf("%s differs from the damaged file that it should keep; move both out of the store", copyName)
 	}
-	if err = store.Replace(ctx, name, file.data); err == nil && w.options.OnReplaced != nil {
+	data, err := w.selectReplacement(ctx, file, hash)
+	if err != nil {
+		return err
+	}
+	if err = store.Replace(ctx, name, data); err == nil && w.options.OnReplaced != nil {
 		w.options.OnReplaced(name, copyName)
 	}
 	return err
+}
+
+// selectReplacement returns the bytes with which every writer replaces the damaged ones. A replacement is not conditional, so a
+// writer that pauses can overwrite another's. Substitutes stand for the same rounds. Last files do not, so the first to be stored counts.
+func (w *Writer) selectReplacement(ctx context.Context, file *encodedFile, damagedHash network.Hash) ([]byte, error) {
+	if file.Replaces != (network.Hash{}) {
+		return file.data, nil
+	}
+	store, hash := w.store.store, sha256.Sum256(slices.Concat(file.Previous[:], damagedHash[:]))
+	name := fmt.Sprintf("%s.replacement-%x", file.GetName(), hash[:8])
+	if err := store.Create(ctx, name, file.data); !errors.Is(err, fs.ErrExist) {
+		return file.data, err
+	}
+	return readWholeObject(ctx, store, name, file)
+}
+
+// readWholeObject reads an object that has, or replaces, a file with the sequence number of file.
+func readWholeObject(ctx context.Context, store Store, name string, file *encodedFile) ([]byte, error) {
+	data, objectSize, err := store.ReadRange(ctx, name, 0, int64(len(file.data))+maxDamagedExcess)
+	if err == nil && int64(len(data)) != objectSize {
+		return nil, fmt.Errorf("copy %s: read %d of its %d bytes; move it out of the store", name, len(data), objectSize)
+	}
+	return data, err
 }
 
 // readBackFile is readFileOnce for the writer's next file. It replaces a damaged one that the head does not count, and so no other writer continues.

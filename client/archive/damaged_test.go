@@ -135,3 +135,41 @@ func TestSubstituteDoesNotReplaceAFileThatWasRestoredMeanwhile(t *testing.T) {
 	require.ErrorIs(t, f.refillStore(restoring, entries), fs.ErrExist)
 	require.Equal(t, expected, f.store.objects)
 }
+
+// replacePausingStore calls pause before it replaces any object but the head.
+type replacePausingStore struct {
+	Store
+	pause func()
+}
+
+func (s replacePausingStore) Replace(ctx context.Context, name string, data []byte) error {
+	if name != headName {
+		s.pause()
+	}
+	return s.Store.Replace(ctx, name, data)
+}
+
+func TestWriterThatPausesBeforeReplacingALastFileLosesNoRoundOfItsStandby(t *testing.T) {
+	f := newFixture(t, false)
+	entries := f.listEntries(4)
+	f.writeUnequalFiles(f.store, entries, 1)
+	earlierHead := f.store.objects[headName]
+	f.writeUnequalFiles(f.store, entries, 1)
+	f.store.objects[headName] = earlierHead
+	f.store.damageFile(1)
+	writeThrough := func(store Store, end int) {
+		opened := requireValue(Open(t.Context(), store, f.Chain, Options{IgnoresDamagedLastFile: true}))
+		writer := requireValue(opened.NewWriter(t.Context(), f.options))
+		for _, next := range entries[writer.GetNextRound()-startRound : end] {
+			require.NoError(t, writer.addRound(t.Context(), roundEntries{round: next}))
+		}
+		if err := writer.Flush(t.Context()); err != nil {
+			require.ErrorIs(t, err, errOtherWriter)
+		}
+	}
+	writeThrough(replacePausingStore{f.store, func() {
+		writeThrough(f.store, 3)
+		writeThrough(f.store, 4)
+	}}, 2)
+	require.EqualValues(t, 12, requireValue(f.verifyStore(f.store, VerifyOptions{})).BidCount)
+}

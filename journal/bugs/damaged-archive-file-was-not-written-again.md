@@ -15,8 +15,10 @@ It stores them as `NAME.damaged-HASH`, reads that back, and only then replaces t
 | **Copy it, then replace it** | Chosen. Each step is atomic, a repetition finds the same copy, and no byte is lost |
 
 **Cost.** Each check of the store reads the manifests of the retained files twice. The copies stay until the operator deletes them.
-The replacement is not conditional. A writer that pauses between its check and that write can overwrite a file that was stored meanwhile. A substitute then stands for the same rounds.
-A last file does not, but the next check finds that two files do not continue each other, and holds their rounds.
+
+**A regression of the first form.** The replacement is not conditional, so a writer that paused before it could overwrite the last file that its standby had stored meanwhile, with fewer rounds.
+Each writer now first creates `NAME.replacement-HASH`, which only one can, and all write that object's bytes. Substitutes need no such object, because they stand for the same rounds.
+`archive.TestWriterThatPausesBeforeReplacingALastFileLosesNoRoundOfItsStandby` failed before.
 
 **What remains.** Damage inside a file is found only by `verify`, and is not repaired automatically.
 
