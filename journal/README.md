@@ -297,6 +297,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [`archive run` did not resume after its first run, or wait at a takeover](bugs/archiver-did-not-resume.md)
 - [The archiver dropped the opened bids of undecided rounds](bugs/archiver-dropped-undecided-rounds.md)
 - [The archiver passed rounds that its store did not hold](bugs/archiver-passed-rounds-that-its-store-lacked.md)
+- [The archiver waits for good at a round whose proof is lost](bugs/archiver-waits-for-a-lost-proof.md)
 - [A removed keyper's attestations could be lost at its retirement](bugs/attestations-of-removed-keypers.md)
 - [`auction audit` refused a receipt with a later roster](bugs/auction-audit-refused-a-later-receipt.md)
 - [In a keyper outage, auctions took no bid after a restart or a roster change](bugs/auction-bids-stopped-in-a-keyper-outage.md)
