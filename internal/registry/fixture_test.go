@@ -21,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/auctionlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -139,6 +140,8 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 		return err
 	}
 	auctionlog.ServeVotes(n.auctions, runtime.Keys.Identity)
+	n.auctions.KeepCommittees(func() auction.LockNumber { return auction.LockNumber(n.fixture.lockReleases.GetDurableThrough()) }, func([]*network.Roster) {})
+	auctionlog.ServeApprovals(n.auctions, runtime.Keys.Identity, 0)
 	witness.ServeUnsignedCopies(runtime, n.follower, n.registers)
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, n.follower.GetEntryCount() > 0); err != nil || n.isPassive {
 		return err

@@ -25,14 +25,33 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// lockReleases implements epochkeys.DurableReleases for all keypers of a fixture.
-type lockReleases struct{ durableThrough atomic.Uint64 }
+// lockReleases implements epochkeys.LockReleases for all keypers of a fixture.
+type lockReleases struct {
+	durableThrough atomic.Uint64
+	// CheckDurable fails while lacksRelease is set, and CheckArchived while lacksAttestations is. refusedCheckCount counts those calls.
+	lacksRelease, lacksAttestations atomic.Bool
+	refusedCheckCount               atomic.Int64
+}
 
 func (l *lockReleases) GetDurableThrough() network.Round {
 	return network.Round(l.durableThrough.Load())
 }
 
-func (*lockReleases) CheckArchived(context.Context, network.Round) error { return nil }
+func (l *lockReleases) CheckDurable(lock network.Round) error {
+	return l.refuseIf(&l.lacksRelease, lock)
+}
+
+func (l *lockReleases) CheckArchived(_ context.Context, lock network.Round) error {
+	return l.refuseIf(&l.lacksAttestations, lock)
+}
+
+func (l *lockReleases) refuseIf(isRefused *atomic.Bool, lock network.Round) error {
+	if !isRefused.Load() {
+		return nil
+	}
+	l.refusedCheckCount.Add(1)
+	return fmt.Errorf("lock %d is not handed over", lock)
+}
 
 func (c *fixture) waitForLongTermKey() *network.VerifiedEpoch {
 	c.t.Helper()
@@ -165,6 +184,38 @@ func TestStalledResharingDelaysTheRetirementButNoHourlyKey(t *testing.T) {
 
 	c.lockReleases.durableThrough.Store(1)
 	c.waitForErasure(lastRound)
+}
+
+func TestErasureWaitsForNoAttestationOfARetiredCommittee(t *testing.T) {
+	t.Parallel()
+	// The 56 epochs that end any wait for the auctions must outlast waitTimeout.
+	c := newFixture(t, 1, 4, 30)
+	c.startAll()
+	c.waitForSecondEpoch()
+	// Its lock is due after 3 s.
+	c.createAuction("early", c.waitForLongTermKey(), 13*time.Second)
+	c.WaitUntil("the lock", func() bool { return c.readSharings().Needed[0].LastLock == 1 })
+	locks := &c.lockReleases
+	locks.durableThrough.Store(1)
+
+	// replaceKeypers requires that the erasure of the replaced keypers' last epoch waits until isRefused is cleared.
+	replaceKeypers := func(isRefused *atomic.Bool) {
+		isRefused.Store(true)
+		successors := c.addNodes(network.RoleKeyper, 4)
+		startNodes(successors...)
+		c.changeRoster(c.registries[0], successors, c.registries)
+		lastRound := c.waitForTakeover()
+		locks.refusedCheckCount.Store(0)
+		c.WaitUntil("refused checks", func() bool { return locks.refusedCheckCount.Load() >= 3*int64(len(successors)) })
+		require.Less(t, c.gateways[0].follower.GetErasure().LastRound, lastRound)
+		isRefused.Store(false)
+		c.waitForErasure(lastRound)
+	}
+	replaceKeypers(&locks.lacksAttestations)
+
+	// A restore of the gateways has lost the first committee's attestations. The third committee still needs the lock's release.
+	locks.lacksAttestations.Store(true)
+	replaceKeypers(&locks.lacksRelease)
 }
 
 func TestCheatedKeypersDeriveLongTermSharesFromARegistryThatHasLostTheBoard(t *testing.T) {

@@ -22,7 +22,7 @@ type Config struct {
 	Releases Releases
 	Auctions *auctionlog.Log
 	// LockReleases numbers its releases by lock.
-	LockReleases DurableReleases
+	LockReleases LockReleases
 	// CheckHandover fails while the keyper lacks the registers of an earlier committee. It is nil for a keyper without registers.
 	CheckHandover func(predecessor *network.Roster) error
 }
@@ -34,6 +34,7 @@ type Schedule interface {
 	GetScheduledRange() (first, last network.Round)
 	GetEntry(round network.Round) (*network.ScheduleEntry, error)
 	GetErasure() schedule.Erasure
+	GetOldestRosterVersion() uint64
 	Subscribe() <-chan struct{}
 }
 
@@ -42,6 +43,12 @@ type DurableReleases interface {
 	// GetDurableThrough returns a round up to which every release of the epochs that are not erased is synced.
 	GetDurableThrough() network.Round
 	CheckArchived(ctx context.Context, round network.Round) error
+}
+
+// LockReleases is the part of the locks' releasedriver.Releaser that a Manager uses.
+type LockReleases interface {
+	DurableReleases
+	CheckDurable(round network.Round) error
 }
 
 // Releases is the part of the rounds' releasedriver.Releaser that a Manager uses.

@@ -106,5 +106,29 @@ func (m *Manager) checkAuctionHandover(ctx context.Context, successor *network.R
 	if err := m.config.Auctions.Sync(); err != nil || sharings.LastEarlierLock == 0 {
 		return err
 	}
-	return m.config.LockReleases.CheckArchived(ctx, network.Round(sharings.LastEarlierLock))
+	if err := m.config.LockReleases.CheckDurable(network.Round(sharings.LastEarlierLock)); err != nil {
+		return err
+	}
+	// An earlier erasure has ended the other committees. If the gateways lack their attestations, no wait brings those back.
+	var lastLock auction.LockNumber
+	m.config.Auctions.View(func(state *auction.State) {
+		lastLock = state.FindLastLock(func(roster *network.Roster) bool {
+			return !auction.HasSameKeypers(roster, committee) && m.hasUnerasedRoster(roster)
+		})
+	})
+	if lastLock == 0 {
+		return nil
+	}
+	return m.config.LockReleases.CheckArchived(ctx, network.Round(lastLock))
+}
+
+// hasUnerasedRoster reports whether a roster that no erasure has ended has the keypers of committee.
+func (m *Manager) hasUnerasedRoster(committee *network.Roster) bool {
+	oldestVersion, chain := m.config.Schedule.GetOldestRosterVersion(), m.config.Schedule.GetChain()
+	for version := oldestVersion; version <= chain.GetLatestRoster().Version; version++ {
+		if roster, err := chain.GetRoster(version); err == nil && auction.HasSameKeypers(roster, committee) {
+			return true
+		}
+	}
+	return false
 }

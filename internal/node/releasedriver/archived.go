@@ -42,15 +42,28 @@ func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (net
 	return round, r.calls.chargeBudget(from, archiveCheckRounds)
 }
 
-// CheckArchived returns nil if nothing up to round depends on that round's committee any more: this node holds every
-// release, and a gateway of the default market confirms that it has archived the attestations of a threshold.
-func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error {
+// CheckDurable returns nil if this node has synced every release up to round that is not lost, also those of erased epochs.
+func (r *Releaser) CheckDurable(round network.Round) error {
+	_, err := r.findLastDurable(round)
+	return err
+}
+
+// findLastDurable is CheckDurable, and also returns the last of those rounds, or 0.
+func (r *Releaser) findLastDurable(round network.Round) (network.Round, error) {
 	first, _ := r.series.GetScheduledRange()
 	rounds := roundset.New(first, round).Subtract(r.GetLost())
 	if missing := rounds.Subtract(r.store.getDurable()); len(missing) > 0 {
-		return fmt.Errorf("this node lacks the releases of %s", missing[0])
-	} else if round = rounds.GetHighest(); round == 0 {
-		return nil
+		return 0, fmt.Errorf("this node lacks the releases of %s", missing[0])
+	}
+	return rounds.GetHighest(), nil
+}
+
+// CheckArchived returns nil if nothing up to round depends on that round's committee any more: this node holds every
+// release, and a gateway of the default market confirms that it has archived the attestations of a threshold.
+func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error {
+	round, err := r.findLastDurable(round)
+	if err != nil || round == 0 {
+		return err
 	}
 	// A removed gateway is still a peer, but its keys may be in anyone's hands.
 	gateways := convert.Map(r.follower.GetChain().GetLatestRoster().Gateways, func(member network.Member) network.Identity { return member.Identity })

@@ -50,6 +50,7 @@ func (s *State) GetSharings(released LockNumber) *Sharings {
 	summary.Committee = s.GetCommittee()
 	summary.Successor, summary.Unshared = s.GetHandover()
 	summary.IsHandoverVoid = slices.ContainsFunc(summary.Unshared, func(key Key) bool { return s.IsErased(key.Sharing.Record.Epoch) })
+	summary.LastEarlierLock = s.FindLastLock(func(roster *network.Roster) bool { return !HasSameKeypers(roster, summary.Successor) })
 	lastLocks := map[network.Epoch]LockNumber{}
 	for _, key := range live {
 		lastLocks[key.Sharing.Record.Epoch] = 0
@@ -64,12 +65,19 @@ func (s *State) GetSharings(released LockNumber) *Sharings {
 		if lastLock, isNeeded := lastLocks[sharing.Record.Epoch]; isNeeded {
 			summary.Needed = append(summary.Needed, NeededSharing{sharing, previous[sharing.Record.PublicKey], lastLock, s.IsErased(sharing.Record.Epoch)})
 		}
-		if !HasSameKeypers(sharing.Roster, summary.Successor) {
-			summary.LastEarlierLock = max(summary.LastEarlierLock, s.lastLocks[sharing.Record.Epoch])
-		}
 		previous[sharing.Record.PublicKey] = sharing
 	}
 	return summary
+}
+
+// FindLastLock returns the last lock that names a sharing whose roster satisfies isSelected, or 0.
+func (s *State) FindLastLock(isSelected func(*network.Roster) bool) (lastLock LockNumber) {
+	for _, sharing := range s.sharings {
+		if lock := s.lastLocks[sharing.Record.Epoch]; lock > lastLock && isSelected(sharing.Roster) {
+			lastLock = lock
+		}
+	}
+	return lastLock
 }
 
 // FindNeeded returns nil unless the log has epoch and still needs it.
