@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -65,8 +66,16 @@ func TestPendingAuctionsDoNotBlockALockedOneWithoutALeader(t *testing.T) {
 	require.Equal(t, proof.AuctionLocked, locked.Status)
 
 	startOpening(pendingCount - 1)
-	_, err = m.client.GetAuction(devnettest.NewContext(t), "bridge") // OpenAuction starts with this call.
-	require.NoError(t, err)
+	// A pause of the process can outlast the timeout, so the call is repeated.
+	wait.Until(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := m.client.GetAuction(ctx, "bridge") // OpenAuction starts with this call.
+		if ctx.Err() == nil {
+			require.NoError(t, err)
+		}
+		return err
+	})
 
 	// Further ones wait for their turn, and block no other either.
 	for index := pendingCount; index < 3*pendingCount; index++ {

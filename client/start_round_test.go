@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
 // The mock nodes, like those of the fifth version, implement neither GetFirstUnreleasedRound nor GetFirstUnopenedRound.
@@ -33,4 +36,15 @@ func TestFindRoundReleasedAfterReturnsTheDueRoundOfNodesWithoutItsCalls(t *testi
 			require.InDelta(t, int64(7+time.Hour/period), int64(round), float64(time.Minute/period))
 		})
 	}
+}
+
+// The latest release of the mock nodes is round 7, so all later rounds are overdue at startedAt.
+func TestFindRoundReleasedAfterIncludesTheOverdueRoundsOfNodesWithoutItsCalls(t *testing.T) {
+	t.Parallel()
+	m, startedAt := startMockNetwork(t, nil, 0), time.Now().Add(time.Hour)
+	round, err := m.client.FindRoundReleasedAfter(devnettest.NewContext(t), startedAt)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "a watch that starts in an outage omits the overdue releases of nodes of the fifth version", func(t require.TestingT) {
+		require.LessOrEqual(t, int(round), 8)
+	})
 }

@@ -22,7 +22,7 @@ Two rules keep that safe:
 
 **Cost.** While a lock is overdue, each round waits for the next one's release and for a list.
 
-**Not covered.** An auction that is locked, but whose key is neither released nor declared lost, still holds up later rounds. The client's warning of an overdue round names it.
+**Not covered.** An auction that is locked, but whose key is neither released nor declared lost, still holds up later rounds. The client's warning of an overdue round names it. `client.TestArchiveContinuesPastALockedAuctionWithoutAKey` expects that failure.
 
 **Tests.** `archive.TestAuctionsThatCannotBeLockedStopNoLaterRound` fails with the unlimited wait, and without the first rule. `archive.TestOverdueAuctionIsArchivedWithOneThatIsLockedAfterIt` fails without the second.
 On processes, the archiver stayed within a file of the network, `verify` stated the gap, and after the takeover the next file had all 13 auctions.

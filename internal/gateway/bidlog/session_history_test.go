@@ -10,6 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/auction"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -138,4 +139,29 @@ func TestSessionLookupAsksForEachStepAfterTheFirst(t *testing.T) {
 
 	_, _, err := c.Leader.LookupSession(t.Context(), trader, sessionID, func() error { return context.DeadlineExceeded })
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+// A session compares its journal only with this lookup. A journal that passes seals a repeated client ID as a new bid.
+func TestLookupShowsALostJournalAfterItsBidsHaveExpired(t *testing.T) {
+	const sessionID, nextBucket = 1<<63 + 5, 1 << 16
+	c := newAuctionCluster(t)
+	c.ActiveFormat = bidlog.SessionHistoryFormat
+	submission := c.sealBid(0, 1, 1)
+	submission.Position = bidlog.Position{SessionID: sessionID, Number: 1}
+	require.Equal(t, []bidlog.Verdict{bidlog.VerdictStored}, c.Submit(submission))
+	detectLosses := func() []bool {
+		number, _, err := c.Leader.LookupSession(t.Context(), network.GetIdentity(c.trader), sessionID, nil)
+		require.NoError(t, err)
+		_, hasRelated, err := c.Leader.LookupSession(t.Context(), network.GetIdentity(c.trader), sessionID+1, nil)
+		require.NoError(t, err)
+		return []bool{number > 0, hasRelated}
+	}
+	require.Equal(t, []bool{true, true}, detectLosses())
+	c.expireRounds(nextBucket - 1)
+	detected := detectLosses()
+	for index, loss := range []string{"restore", "deletion"} {
+		knownbug.ExpectFailure(t, "the "+loss+" of a journal is not detected after its bids have expired", func(t require.TestingT) {
+			require.True(t, detected[index])
+		})
+	}
 }
