@@ -140,3 +140,22 @@ Eleven Go names of a511500d are gone.
 | Three TypeScript tests say "limit" instead of "known bug" | The same assertions. The README of a511500d had that limit |
 | `TestHistoryUnderRandomFaults`, for a voter that has fallen behind | It no longer demands that this voter holds the open rounds, [which the fix gave up](bugs/snapshot-waited-for-open-rounds.md). It demands each acknowledged bid at a majority, which is what that rule served. Other receivers are checked as before |
 | `changeRoster` of the registry's tests | As strict. Every approval must still be accepted, and goes to a listed node only once its first has left the group |
+
+## Since 34e1c122
+
+Another model, which had changed none of them, read every change of a test or a checker from 34e1c122 on. No scenario has changed.
+
+| Change | Verdict |
+|---|---|
+| 34e1c122 removes `TestJournalReusesItsFiles` | As strict. Its subject is gone, and power losses are applied as in a511500d |
+| The checker compares all pairs of a round's openings. The history test counts a wiped voter only for earlier bids | Stricter |
+| The expected failures for shed bids, deleted expired files, a lifted keyper minimum and damaged archive files | Stricter: they assert the right behaviour |
+| The expected failure for a lost release accepts only the stalled opening | Stricter |
+| `TestPendingAuctionsDoNotBlockALockedOneWithoutALeader` allowed 3 minutes instead of 2 s | **Weaker,** and tightened: one attempt must succeed within 2 s. That still accepts a delay of only the first attempts |
+| Two tests of an overdue round's warning repeat a run in which the process paused for 400 ms | Slightly weaker. Only a measured pause causes a repetition, never the result, and the tenth run counts |
+| `TestSlightlyFastClockDoesNotMoveARelativeRoundInAPause` makes two calls | As strict. It no longer covers a trigger that resumes during a call, which `TestStaleTriggerFarBehindTheLocalClockDecidesNothing` does |
+| `TestOutageAndPowerLossAcrossKeyChanges` chooses a release that was saved with its time | Skips a release without one, but fails if none has it. Stricter about the sync before an attestation |
+| `TestRestoredRegistryFinishesTheRecordThatItHasSigned` waits for the decision | As strict for the status. It had demanded an unacknowledged record of `WaitCurrent`, which promises none |
+| Two tests of the archiver overwrite a file with another instead of flipping a bit | As strict. A flipped bit is now repaired, which a third test demands |
+| `IsKeyErased` replaces `IsKeyLost` in the test of an interrupted takeover | As strict. It is the clause of the former predicate that applied there, and two new tests cover the report of a loss |
+| Set-ups wait for votes, stopped threads, a logged bid, log records or a lead of key shares, repeat a creation, or keep their ports. The demo is paused. The registry's mock keypers serve approvals | As strict: the same assertions |
