@@ -48,6 +48,37 @@ Directed tests then showed that [a long comparison stalled the mark](bugs/long-c
 
 ## Scripts of earlier bugs
 
+Each of 191 model-written scripts starts real processes and injects the trigger of one earlier bug. At a730cc13, 162 passed at once.
+They ran six at a time on 12 cores, and shared those cores and the disk with other tests. Of the other 29, 27 passed later, and two show known issues.
+
+| Count | First result | Cause | Then |
+|---|---|---|---|
+| 2 | Bug | Known issues: a [second `received_at`](bugs/second-receipt-time-after-a-recovery.md), and other signers of a proof after an automatic salvage | No passing run |
+| 1 | Bug | A [lossy leader](bugs/leader-with-lossy-links.md): 1 of 125 rounds was late, at 3.05 s | No late round in four more runs, whose slowest took 1.3 to 2.6 s |
+| 1 | Bug | Starvation: a [wiped gateway with 80,000 open rounds](bugs/snapshot-waited-for-open-rounds.md) was ready after 11.2 s instead of 10 | 15.3, 9.7 and 14.9 s beside other scripts. With less load 7.9 and 8.1 s, alternating with 8.3 and 7.8 s at the commit of its fix |
+| 1 | Bug | Random bad sectors: a keyper that had just started failed one health check, between two that it passed | Passes unchanged |
+| 3 | Harness error | Probably starvation: a backfill took over 20 s, a stream printed nothing between power cuts, and a roster change that had to stay uncommitted was committed | Pass unchanged, in one to four runs each |
+| 4 | Three harness errors, one bug | The runner's faults: three need 6 cores, and one a temporary directory that another user can read | Pass unchanged |
+| 5 | Harness error | A cursor with a pipe is refused | Pass with `--reader-is-final`. A named pipe stays refused |
+| 5 | Harness error | An archiver needs the scope `write-archive`, and a reader `--accept-incomplete` | Pass with those. A reader's credential cannot sign a file |
+| 2 | Harness error | They need a rolling upgrade from c8ecc101 | Pass with an upgrade through a511500d. The early proposal of proof version 2 is refused |
+| 1 | Harness error | At most 100 auctions that can be halted have one latest round | Passes with the other 7,900 refused |
+| 4 | Harness error | The trigger has changed: an archiver takes no `flock`, and writes no file while its store is missing; a command needs a threshold before it is proposed; an overloaded gateway's mixed response came only after a second delayed copy | Pass with that step adapted |
+
+The nine Go tests of the review of a511500d pass, five of them after an update to today's internal interfaces. The two harnesses for random faults did not run.
+
+Two later passes repeated the scripts of the areas that had changed meanwhile, with the adapted steps.
+
+- At f8b18c2a, 88 of 91 passed. One failure is the wiped gateway's 14.9 s above. In one, no halt succeeded within 20 s behind the script's proxies, while the anchors needed a margin of 6 s; it passed again.
+  In one, an archiver's standby did not report within 20 s. Its output was not kept, and the cause is unknown. That script then passed twice, and 477 further starts of a standby had no failure.
+- At 22b8b5d9, 39 of 40 passed. **One failure is open:** three followers had full disks for over a minute, and one was not ready 60 s after its space was freed.
+  That happened in 2 of 5 runs there, and in none of 3 at the two earlier commits. The cause is not known.
+
+One diagnosis is poor. A market that has stayed at data format 4, because a gateway was down during two upgrades, [refuses a session's bids](bugs/old-peers-weakened-promises.md).
+`bid stream` then retried until its round was due, and in 8 of 8 calls named only the stopped gateway's refused connection. `status` showed the market as `ok`. This is not fixed.
+
+### The earlier sweep
+
 Each of 124 model-written scripts starts real processes and injects the trigger of one earlier bug. 100 passed at once, on 3 or 4 shared cores.
 
 | Count | First result | Cause | Then |
