@@ -72,7 +72,8 @@ Two later passes repeated the scripts of the areas that had changed meanwhile, w
 - At f8b18c2a, 88 of 91 passed. One failure is the wiped gateway's 14.9 s above. In one, no halt succeeded within 20 s behind the script's proxies, while the anchors needed a margin of 6 s; it passed again.
   In one, an archiver's standby did not report within 20 s. Its output was not kept, and the cause is unknown. That script then passed twice, and 477 further starts of a standby had no failure.
 - At 22b8b5d9, 39 of 40 passed. **One failure is open:** three followers had full disks for over a minute, and one was not ready 60 s after its space was freed.
-  That happened in 2 of 5 runs there, and in none of 3 at the two earlier commits. The cause is not known.
+  That happened in 5 of 11 completed runs there and 1 of 8 at f8b18c2a, the later ones with a wait of 25 or 35 s. In the four that I inspected, the script's disks of 16 MiB were full again.
+  In one that I listed, a segment of the Raft log and its preallocated spare took 14 MiB. So those disks are probably too small. Neither larger ones nor a511500d were tried.
 
 One diagnosis is poor. A market that has stayed at data format 4, because a gateway was down during two upgrades, [refuses a session's bids](bugs/old-peers-weakened-promises.md).
 `bid stream` then retried until its round was due, and in 8 of 8 calls named only the stopped gateway's refused connection. `status` showed the market as `ok`. This is not fixed.
