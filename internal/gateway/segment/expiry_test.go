@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/setkey"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -257,6 +258,13 @@ func TestUnrecordedExpiryExcusesOnlyTheOldestPacksUntilItIsStored(t *testing.T) 
 		require.Zero(t, countDamagedFiles())
 		require.NoError(t, s.directory.RemoveFile(s.files.packs.GetPackName(lost)))
 		require.Equal(t, 1, countDamagedFiles())
+		oldestPath := s.directory.Join(s.files.packs.GetPackName(retained))
+		require.NoError(t, disk.Rename(oldestPath, s.directory.Join("moved")))
+		damagedFileCount := countDamagedFiles()
+		knownbug.ExpectFailure(t, "store verify misses the loss of the oldest pack while an expiry is unrecorded", func(t require.TestingT) {
+			require.Equal(t, 2, damagedFileCount)
+		})
+		require.NoError(t, disk.Rename(s.directory.Join("moved"), oldestPath))
 
 		require.NoError(t, s.Sync())
 		time.Sleep(auctionRemovalDelay)
