@@ -352,6 +352,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Equal packet loss on all links replaces a healthy leader](bugs/equal-loss-replaces-a-healthy-leader.md)
 - [A late trigger after another late one had the age 0](bugs/equally-late-triggers-had-no-age.md)
 - [An erasure that replaced keypers could not parse stopped the auction log](bugs/erasure-for-replaced-old-keypers.md)
+- [Every roster change stopped the erasure for a committee that was already retired](bugs/erasure-waited-for-a-retired-committee.md)
 - [A long backlog stalled after its 1,024th round](bugs/evicted-requests-in-a-long-backlog.md)
 - [`store verify` called an expired auction's file damage](bugs/expired-auction-reported-as-damage.md)
 - [An expired auction stopped the archiver for good](bugs/expired-auction-stopped-the-archiver.md)
