@@ -36,3 +36,5 @@ A leader that pauses twice within some seconds, for 0.4 s or more, while its fol
 and the next slowest 2.75 s. Of eight more runs there, one had three late rounds, the slowest after 5.1 s.
 No change between those commits concerns the choice of a leader, so I take it for chance. One cause is the time that the followers need: up to 3.5 s in 50 runs of a model.
 `election.TestMajorityReportsALeaderWithLossyLinksBeforeARoundIsLate` showed that. A link that stalls for a second is [now reported at once](../replication-failover.md#the-comparison-of-links-two-corrections), and the test passes.
+
+At a730cc13, on busy cores, one of five runs had a late round, at 3.05 s. In a logged one, 8 of 18 replacements took 3.2 to 7.9 s. So the bug is rarer, but still open.
