@@ -143,7 +143,9 @@ func (a *Archive) loadHead(ctx context.Context, data []byte, ignoresDamage bool)
 	if err = a.loadLastFile(ctx, stated.FileCount-1); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %s counts %d files, but %w", ErrTruncated, headName, stated.FileCount, err)
 	} else if err == nil && a.lastHash != stated.LastFile {
-		return fmt.Errorf("file %s is not the one that %s names", a.last.GetName(), headName)
+		if err := a.checkSubstituteOfHead(ctx, stated.LastFile); err != nil {
+			return err
+		}
 	}
 	if next := stated.Continuation; next != nil && (err == nil || ignoresDamage && errors.Is(err, ErrDamaged)) {
 		if err != nil {
@@ -157,6 +159,22 @@ func (a *Archive) loadHead(ctx context.Context, data []byte, ignoresDamage bool)
 		}
 	}
 	return err
+}
+
+// checkSubstituteOfHead fails unless the last loaded file replaces the one with hash, which the head names, and the next file continues that one.
+func (a *Archive) checkSubstituteOfHead(ctx context.Context, hash network.Hash) error {
+	mismatch := fmt.Errorf("file %s is not the one that %s names", a.last.GetName(), headName)
+	if last, err := a.openFile(ctx, a.fileCount-1); err != nil {
+		return err
+	} else if last.Replaces != hash {
+		return mismatch
+	}
+	if next, err := a.openFile(ctx, a.fileCount); errors.Is(err, fs.ErrNotExist) || err == nil && next.Previous != hash {
+		return mismatch
+	} else if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return nil // Open decides on a damaged file behind the head.
 }
 
 // extendChain verifies the changes that the archive's chain lacks, and accepts their root keys as signers.

@@ -38,9 +38,7 @@ func (w *Writer) replaceDamagedFile(ctx context.Context, file *encodedFile) erro
 	if err != nil {
 		return err
 	}
-	reader := w.archive
-	reader.store = &stagingStore{store, []*encodedFile{{manifest: file.manifest, data: damaged}}}
-	if _, err := reader.openFile(ctx, file.Sequence); !errors.Is(err, ErrDamaged) {
+	if !w.isDamaged(ctx, file, damaged) {
 		return fmt.Errorf("file %s is not damaged: %w", name, fs.ErrExist)
 	}
 	hash := sha256.Sum256(damaged)
@@ -63,6 +61,14 @@ func (w *Writer) replaceDamagedFile(ctx context.Context, file *encodedFile) erro
 	return err
 }
 
+// isDamaged reports whether data gives ErrDamaged under the name of file.
+func (w *Writer) isDamaged(ctx context.Context, file *encodedFile, data []byte) bool {
+	reader := w.archive
+	reader.store = &stagingStore{w.store.store, []*encodedFile{{manifest: file.manifest, data: data}}}
+	_, err := reader.openFile(ctx, file.Sequence)
+	return errors.Is(err, ErrDamaged)
+}
+
 // selectReplacement returns the bytes with which every writer replaces the damaged ones. A replacement is not conditional, so a
 // writer that pauses can overwrite another's. Substitutes stand for the same rounds. Last files do not, so the first to be stored counts.
 func (w *Writer) selectReplacement(ctx context.Context, file *encodedFile, damagedHash network.Hash) ([]byte, error) {
@@ -70,11 +76,17 @@ func (w *Writer) selectReplacement(ctx context.Context, file *encodedFile, damag
 		return file.data, nil
 	}
 	store, hash := w.store.store, sha256.Sum256(slices.Concat(file.Previous[:], damagedHash[:]))
-	name := fmt.Sprintf("%s.replacement-%x", file.GetName(), hash[:8])
-	if err := store.Create(ctx, name, file.data); !errors.Is(err, fs.ErrExist) {
-		return file.data, err
+	// Every writer skips a damaged replacement to the same next name.
+	for ; ctx.Err() == nil; hash = sha256.Sum256(hash[:]) {
+		name := fmt.Sprintf("%s.replacement-%x", file.GetName(), hash[:8])
+		if err := store.Create(ctx, name, file.data); !errors.Is(err, fs.ErrExist) {
+			return file.data, err
+		}
+		if data, err := readWholeObject(ctx, store, name, file); err != nil || !w.isDamaged(ctx, file, data) {
+			return data, err
+		}
 	}
-	return readWholeObject(ctx, store, name, file)
+	return nil, context.Cause(ctx)
 }
 
 // readWholeObject reads an object that has, or replaces, a file with the sequence number of file.

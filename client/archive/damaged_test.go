@@ -173,3 +173,60 @@ func TestWriterThatPausesBeforeReplacingALastFileLosesNoRoundOfItsStandby(t *tes
 	}}, 2)
 	require.EqualValues(t, 12, requireValue(f.verifyStore(f.store, VerifyOptions{})).BidCount)
 }
+
+// The head is behind after a crash between a file and its head, or after a restore of an older head.
+func TestHeadThatIsBehindAcceptsTheSubstituteOfItsLastFile(t *testing.T) {
+	f := newFixture(t, false)
+	entries := f.listEntries(4)
+	f.writeUnequalFiles(f.store, entries, 1, 1)
+	earlierHead := f.store.objects[headName]
+	f.writeUnequalFiles(f.store, entries, 1)
+	f.store.damageFile(1)
+	require.NoError(t, f.refillStore(f.store, entries))
+	f.store.objects[headName] = earlierHead
+	require.Equal(t, []uint64{1}, requireValue(f.verifyStore(f.store, VerifyOptions{})).Substitutes)
+
+	truncated := f.store.cloneStore()
+	delete(truncated.objects, formatFileName(2))
+	_, err := f.openArchive(truncated)
+	require.ErrorContains(t, err, "is not the one that head.json names", "a substitute shows that a later file has existed")
+
+	f.writeUnequalFiles(f.store, entries, 1)
+	require.EqualValues(t, 12, requireValue(f.verifyStore(f.store, VerifyOptions{})).BidCount)
+}
+
+// emptyingStore acknowledges the first faultCount writes of files and replacements, but stores no byte of them.
+type emptyingStore struct {
+	Store
+	faultCount int
+}
+
+func (s *emptyingStore) filterData(name string, data []byte) []byte {
+	if name == headName || s.faultCount == 0 || len(data) == 0 {
+		return data
+	}
+	s.faultCount--
+	return []byte{}
+}
+
+func (s *emptyingStore) Create(ctx context.Context, name string, data []byte) error {
+	return s.Store.Create(ctx, name, s.filterData(name, data))
+}
+
+func (s *emptyingStore) Replace(ctx context.Context, name string, data []byte) error {
+	return s.Store.Replace(ctx, name, s.filterData(name, data))
+}
+
+func TestWriterContinuesPastDamagedReplacements(t *testing.T) {
+	for faultCount := range 10 {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, false)
+			writer := requireValue(Create(t.Context(), &emptyingStore{f.store, faultCount}, startRound, f.options))
+			require.NoError(t, writer.addRound(t.Context(), roundEntries{round: f.listEntries(1)[0]}))
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+			defer cancel()
+			require.NoError(t, writer.Flush(ctx), "with %d faults", faultCount)
+			require.EqualValues(t, 3, requireValue(f.verifyStore(f.store, VerifyOptions{})).BidCount)
+		})
+	}
+}

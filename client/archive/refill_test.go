@@ -267,3 +267,20 @@ func TestRefillDoesNotGuessTheBoundsOfAnEarlierVersionsFiles(t *testing.T) {
 	knownbug.ExpectFailure(t, "two adjacent files of an earlier version are not written again", func(t require.TestingT) { require.NoError(t, err) })
 	require.ErrorContains(t, err, "earlier version")
 }
+
+// A writer that starts on a damaged last file cannot read its descriptions of the files before it.
+func TestKnownBugRunThatEndsWithADamagedLastFileIsNotWrittenAgain(t *testing.T) {
+	f := newFixture(t, false)
+	entries := f.listEntries(4)
+	f.writeUnequalFiles(f.store, entries, 1, 1, 1)
+	f.store.damageFile(2)
+	opened := requireValue(Open(t.Context(), f.store, f.Chain, Options{IgnoresDamagedLastFile: true}))
+	writer := requireValue(opened.NewWriter(t.Context(), f.options))
+	require.NoError(t, writer.addRound(t.Context(), roundEntries{round: entries[3]}))
+	require.NoError(t, writer.Flush(t.Context()))
+	require.NoError(t, f.refillStore(f.store.cloneStore(), entries))
+	f.store.damageFile(1)
+	err := f.refillStore(f.store, entries)
+	knownbug.ExpectFailure(t, "a run of files that ends with a damaged last file is not written again", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "does not state the first round")
+}

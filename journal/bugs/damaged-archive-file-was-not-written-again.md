@@ -20,6 +20,14 @@ It stores them as `NAME.damaged-HASH`, reads that back, and only then replaces t
 Each writer now first creates `NAME.replacement-HASH`, which only one can, and all write that object's bytes. Substitutes need no such object, because they stand for the same rounds.
 `archive.TestWriterThatPausesBeforeReplacingALastFileLosesNoRoundOfItsStandby` failed before.
 
+**A substitute contradicted an older head.** Found by a model-run tester. After a crash between a file and its head, the head names the file before the last. If that one was damaged, the next start replaced it,
+and from then on every command failed with `is not the one that head.json names`. The head had to name the very hash of its file.
+It now also accepts a substitute for that hash, if a later file exists and does not name another. Without a later file the store was truncated, and is still refused.
+`archive.TestHeadThatIsBehindAcceptsTheSubstituteOfItsLastFile` failed before. It costs two more reads, only in that case.
+
+**A damaged replacement stopped the archiver.** Found by that tester, with a store that acknowledged writes for 3 s but kept empty bodies. The writer then copied the empty `NAME.replacement-HASH` over the file at every retry.
+It now checks those bytes, and skips damaged ones to the next name, which every writer derives alike. `archive.TestWriterContinuesPastDamagedReplacements` failed before. Such a fault leaves one object for each retry.
+
 **What remains.** Damage inside a file is found only by `verify`, and is not repaired automatically.
 
 **Tests.** `cli.TestArchiverWritesADamagedFileAgainAndKeepsItsBytes`, which failed before, and `client/archive/damaged_test.go`.

@@ -64,3 +64,7 @@ A run of over 16 files, or of two from an earlier version, is still not written 
 | Refill 16 at a time, from the end | A substitute can describe only the files that its successor has described |
 
 The rounds are held meanwhile, so nothing expires.
+
+A model-run tester found a third kind: a run of two or more that ends with a file that was already damaged when an archiver started on it as the last.
+The next file takes its descriptions from that one, so it then describes only itself, and the warning wrongly suggests an earlier version.
+The head could carry the descriptions, but that changes a stored format, and was not tried. `archive.TestKnownBugRunThatEndsWithADamagedLastFileIsNotWrittenAgain` is the expected failure.
