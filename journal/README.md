@@ -348,6 +348,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Silently dropped connections made rounds late](bugs/dropped-connections-missed-the-deadlines.md)
 - [Silently dropped peer connections were replaced late or never](bugs/dropped-peer-connections.md)
 - [Readers of the previous version skipped a restored archive file](bugs/earlier-readers-skipped-a-restored-archive-file.md)
+- [An empty auction log needs a lost, replaced committee](bugs/empty-auction-log-needs-a-lost-committee.md)
 - [A failed empty flush was repeated without yielding](bugs/empty-flush-repeated-at-once.md)
 - [Equal packet loss on all links replaces a healthy leader](bugs/equal-loss-replaces-a-healthy-leader.md)
 - [A late trigger after another late one had the age 0](bugs/equally-late-triggers-had-no-age.md)

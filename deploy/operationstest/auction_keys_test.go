@@ -260,3 +260,24 @@ func TestClientSuppliesAnAuctionKeyToAGatewayThatIsCutOff(t *testing.T) {
 	cluster.Links.Block(func(from, to string) bool { return from == keyper.PeerAddress || to == keyper.PeerAddress })
 	d.runCommand("auction open later --key exchange.key %s", networkFlags)
 }
+
+// The gateway's outage keeps the removed keyper from retiring, because no gateway has its last attestations.
+func TestKnownBugEmptyAuctionLogNeedsALostReplacedCommittee(t *testing.T) {
+	selectKnownBug(t)
+	d := newDeployment(t)
+	nodes := d.foundNetwork(singleNodes)
+	removed, registry, gateway := nodes[network.RoleKeyper], nodes[network.RoleRegistry], nodes[network.RoleGateway]
+	added := d.createNode(network.RoleKeyper, "acme", "")
+	d.changeRoster(formatReplacement(removed, []*operatedNode{added}), listKeyDirectories(removed...)...)
+	stopNodes(gateway...)
+	d.runCommand("round get +2 %s", networkFlags)
+	d.startNodes(added)
+	wait.Until(t, wait.NewCheck("the takeover", func() bool { return d.fetchTakeoverStatus().InEffect }))
+	d.runCommand("round get +6 %s", networkFlags)
+	stopNodes(removed...)
+	stopNodes(registry...)
+	d.startNodes(slices.Concat(registry, gateway)...)
+	d.runCommand("round get +2 %s", networkFlags)
+
+	expectError(t, "an empty auction log cannot be listed without a replaced committee that has not retired", d.tryStalledCommand("", "auction list"))
+}
