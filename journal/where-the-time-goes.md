@@ -125,7 +125,7 @@ Three generators cannot offer `venue-traders`: they were nearly saturated, besid
 
 ## One machine
 
-[The manual](../docs/performance.md#one-machine) has three alternating runs of `peak` and `peak-faults` against a511500d, of which two were undisturbed.
+[Another page](cost-of-synced-confirmations.md#the-manuals-previous-figures) has three alternating runs of `peak` and `peak-faults` against a511500d, of which two were undisturbed.
 The open p99 fell by about a tenth, and a receipt's median is back at that of a511500d, which synced no confirmations. Its p99 in `peak` is 7 ms higher. A keyper needs 23 to 36% more CPU time than then, and a registry node 7 to 23%.
 
 ## What stands in the way
