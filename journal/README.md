@@ -252,6 +252,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [review-of-changed-checks](review-of-changed-checks.md) | The checker, the removed tests and the promises against c8ecc101, and commits that had no tester | |
 | [fault-check-in-the-repository](fault-check-in-the-repository.md) | The recorder and checker behind `make fault-check`, their rules, and the first runs | |
 | [fault-check-with-auctions](fault-check-with-auctions.md) | The promises under faults with auctions, sessions and consumers, at one and ten rounds a second | |
+| [final-check-of-the-sixth-version](final-check-of-the-sixth-version.md) | The same with syncs to a disk, wrong clocks, a replaced keyper, lost majorities and an archive, and a recorder on its own cores | |
 | [sweep-of-scenarios](sweep-of-scenarios.md) | Scenarios, scripts of earlier bugs, fuzzing and a fresh clone, on a starved machine | |
 | [sweep-at-full-size](sweep-at-full-size.md) | Every scenario once, unchanged, on a machine with 32 cores | |
 
