@@ -56,8 +56,8 @@ and wiped, old, damaged, full, frozen or failing disks. Archivers were killed, s
 The copy adds 22 rules, and reported a mutation of a record for each. A killed node counts as up from its spawn, and one that has lost data 6 s later.
 Rehearsals and an earlier test showed five false reports, whose rules were corrected before the runs:
 
-- A consumer counted as moved if the end of the load cancelled its call, because the recorder gives `context.Canceled` the code `unknown`. The repository's checker still has this mistake.
-- A query during an outage had the documented gap `undecided_auction`, and a resent bid that had already expired was refused as `RATE_LIMITED`. The repository's checker would report both.
+- A consumer counted as moved if the end of the load cancelled its call, because the recorder gives `context.Canceled` the code `unknown`.
+- A query during an outage had the documented gap `undecided_auction`, and a resent bid that had already expired was refused as `RATE_LIMITED`. The repository's checker got these three corrections afterwards.
 - Two new conditions were too narrow. A session's repeated answer can have a `received_at` from an earlier wrong clock, and a recovery also marks up to 30 s beyond the round of a bid that was only sent during the outage.
 
 ## Results

@@ -27,7 +27,7 @@ def check_archive(history: History, report: Report) -> None:
 def check_gaps(history: History, report: Report, event: Event) -> None:
     report.require("archive: reader fails without a gap, or succeeds with one", event["status"] == (1 if event["gaps"] else 0), event)
     for gap in event["gaps"]:
-        if gap["reason"] == "not_archived":
+        if gap["reason"] in ("not_archived", "undecided_auction"):
             report.require("archive: rounds are missing at the end", not event.get("is_final", True), event)
         else:
             # The archiver's consumer keeps every auction, so none may be lost.

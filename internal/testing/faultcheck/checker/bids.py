@@ -47,7 +47,11 @@ def check_storage(history: History, report: Report, bid: Event) -> None:
 def check_refusal(history: History, report: Report, bid: Event, attempt: Attempt, same_id: list[Event]) -> None:
     verdict, event = attempt
     key, acknowledged_at = get_round_key(bid), history.acknowledged_at.get(bid["hash"], inf)
-    is_excused = verdict == "EXPIRED" or history.may_be_lost(bid, acknowledged_at, event["end"])
+    # A gateway may shed a bid that it has already deleted.
+    has_expired = verdict == "RATE_LIMITED" and any(
+        answer["expired"] >= bid["round"] for answer in history.list_successes("list") if answer["market"] == bid["market"] and answer["end"] < event["end"]
+    )
+    is_excused = has_expired or verdict == "EXPIRED" or history.may_be_lost(bid, acknowledged_at, event["end"])
     report.require("promise 4: acknowledged bid is refused", event["start"] <= acknowledged_at or is_excused, verdict, bid, event, acknowledged_at)
     match verdict:
         case "TOO_LATE":

@@ -24,7 +24,9 @@ def check_consumers(history: History, report: Report) -> None:
             for kind in ("consumer_acquire", "consumer_advance", "consumer_remove")
         )
         for event in acquisitions:
-            is_excused = event.get("code") == "canceled" or history.has_loss_between(added["market"], added["start"], event["end"])
+            # The recorder gives a plain context.Canceled the code "unknown". Only the end of the load cancels this call.
+            is_cancelled = "context canceled" in event.get("error", "") or event.get("code") == "canceled"
+            is_excused = is_cancelled or history.has_loss_between(added["market"], added["start"], event["end"])
             report.require("promise 4: consumer is missing or has moved", event.get("round") == added["round"] or is_excused, added, event)
         removed_at = min((event["start"] for event in removals), default=inf)
         for number, event in expiries:
